@@ -55,6 +55,8 @@ type MemoryBudget struct {
 	measuredLimitBytes int
 	// heldBytes is the sum of demand and buffers at the last SetBufferBytes, and grownBytes that of its increases since the last MeasureHeap.
 	heldBytes, grownBytes int
+	// wasPastLimit is set if the last MeasureHeap left more than the runtime's soft limit in use.
+	wasPastLimit bool
 
 	gateway gatewayTotals
 }

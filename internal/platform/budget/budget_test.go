@@ -89,3 +89,21 @@ func TestWaitingCallersShareARebalance(t *testing.T) {
 		t.Errorf("one change caused %d runs, expected 1", len(parts.allocations))
 	}
 }
+
+func TestTurnsMeasureTheHeapOnlyAtStepsOrUnderPressure(t *testing.T) {
+	const turnCount = 4 * measurementStepBytes / turnBytes
+	for _, test := range []struct{ bufferBytes, inputBytes, expectedCount int }{
+		{0, 100, 4}, {0, measurementStepBytes, turnCount}, {minPressureBytes, 100, turnCount},
+	} {
+		a, _ := newLeafMemoryBudget()
+		measurementCount := 0
+		for range turnCount {
+			if a.CountTurn(test.bufferBytes, test.inputBytes); a.grownBytes == 0 {
+				measurementCount++
+			}
+		}
+		if measurementCount != test.expectedCount {
+			t.Errorf("%+v: %d turns made %d measurements", test, turnCount, measurementCount)
+		}
+	}
+}

@@ -12,6 +12,10 @@ import (
 const (
 	// measurementStepBytes of new requests and buffers cause a MeasureHeap. Small allocations alone can outrun the collector.
 	measurementStepBytes = 1 << 20
+	// turnBytes is what a connection's turn counts toward measurementStepBytes, besides its input.
+	turnBytes = 8 << 10
+	// Every turn causes a MeasureHeap from minPressureBytes of demand and buffers.
+	minPressureBytes = 12 << 20
 	// minBufferBytes of input and output remain whatever MeasureHeap finds.
 	minBufferBytes = 4 << 20
 	// maxUncollectedBytes is the largest allocation that no collection precedes.
@@ -32,14 +36,25 @@ func (a *MemoryBudget) NeedsCollection(byteCount int) bool {
 	return a.limits.MeasuresHeap && byteCount > maxUncollectedBytes
 }
 
+// CountTurn precedes the delivery of a connection's inputBytes, when the loop holds bufferBytes.
+// A measurement costs as much as a small request, so it is made in every turn only while memory is short.
+func (a *MemoryBudget) CountTurn(bufferBytes, inputBytes int) {
+	a.grownBytes += turnBytes + inputBytes
+	if a.grownBytes > measurementStepBytes || a.wasPastLimit || bufferBytes+a.GetDemandBytes() >= minPressureBytes {
+		a.MeasureHeap(bufferBytes, 0)
+	}
+}
+
 // MeasureHeap checks the estimates, which omit stacks and fragmentation, when the loop holds bufferBytes and allocationBytes
 // are about to be allocated. Until the next call, what is still too much after a collection comes off the limit of the buffers.
 func (a *MemoryBudget) MeasureHeap(bufferBytes, allocationBytes int) {
-	a.measuredLimitBytes, a.grownBytes = math.MaxInt, 0
+	a.measuredLimitBytes, a.grownBytes, a.wasPastLimit = math.MaxInt, 0, false
 	if !a.limits.MeasuresHeap {
 		return
 	}
-	if excessBytes := measureExcessMemory(allocationBytes); excessBytes > 0 {
+	excessBytes := measureExcessMemory(allocationBytes)
+	a.wasPastLimit = excessBytes > -toleratedBytes
+	if excessBytes > 0 {
 		a.measuredLimitBytes = max(bufferBytes-excessBytes, minBufferBytes)
 	}
 }

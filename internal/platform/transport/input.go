@@ -131,11 +131,11 @@ func (c *conn) readFrames() (needsTurn bool) {
 	if in.isPaused || in.isBlocked {
 		return false
 	}
-	c.loop.memory.MeasureHeap(c.loop.outputBytes+c.loop.heldBytes, 0)
 	data, pendingBytes := in.pending, len(in.pending)
 	if frame, _, err := wire.CutFrame(data); frame == nil && err == nil && in.err == nil {
 		data = c.receiveBytes()
 	}
+	c.loop.memory.CountTurn(c.loop.outputBytes+c.loop.heldBytes, len(data)-pendingBytes)
 	// A large frame that the handler forwards counts as output from then on.
 	c.setHeldInput(0)
 	c.loop.turnTime = 0
