@@ -144,6 +144,7 @@ func TestCatchUpStaysWithinTheCongestionWindow(t *testing.T) {
 
 // The recovery ends the leader's term, and it wins the next one while appends of the old term are still in flight.
 func TestRecoveryOfOneMemberSendsNoCheckpointToOthers(t *testing.T) {
+	t.Parallel()
 	for seed := range 2 * *seedCount {
 		c := newTestCluster(t, seed, 5, 0)
 		c.checkpointLogBytes = 256 << 10

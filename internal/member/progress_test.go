@@ -143,6 +143,7 @@ func TestFollowerWithHungDiskRetainsNoLogOrMemory(t *testing.T) {
 }
 
 func TestTransferThatFillsTheLinkCausesNoHandover(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1, 5, 0)
 	c.checkpointLogBytes, c.world.Machines = 256<<10, map[string]*simulated.Machine{}
 	for _, m := range c.members {

@@ -263,6 +263,7 @@ func TestLeaderWithSlowLinkHandsOverDuringLargeCommit(t *testing.T) {
 }
 
 func TestLeaderStaysIfAllLinksAreEquallySlow(t *testing.T) {
+	t.Parallel()
 	for _, bytesPerSecond := range []float64{400e3, 800e3, 4e6} {
 		c, leader := startWithLimitedMachines(t, bytesPerSecond, bytesPerSecond)
 		large := leader.propose("key", make([]byte, 4*int(bytesPerSecond)))
@@ -277,6 +278,7 @@ func TestLeaderStaysIfAllLinksAreEquallySlow(t *testing.T) {
 }
 
 func TestSlowLeaderStartsNoHandoverToVoterWithHungDisk(t *testing.T) {
+	t.Parallel()
 	for index := range 2 {
 		c, leader := startWithLimitedMachines(t, 800e3, 1e9)
 		hung, healthy := c.listOthers(leader)[index], c.listOthers(leader)[1-index]

@@ -56,6 +56,7 @@ func TestRetriedLargeCommitDoesNotPreventFailover(t *testing.T) {
 
 // A member stalls for as long as its largest entry takes to copy, so the size of entries is what prevents elections.
 func TestSmallCommitPassesFragmentsOfLargeCommit(t *testing.T) {
+	t.Parallel()
 	c, leader := startStagingCluster(t)
 	for _, m := range []*testMember{leader, c.listOthers(leader)[0]} {
 		firstIndex := leader.snapshot.Index + 1
