@@ -44,3 +44,21 @@ Three more pairs of 12 s gave 396,000, 389,000 and 347,000 commits/s for 0.8.0, 
 | With the relays' changes, scaled deduplication, the later windows and the new commit path | 297,000, 333,000 | 3.6 |
 
 The guess was the page faults of the larger history, which the second row rules out. Most of the loss is in the last step, which was not divided further. Runs of 6 s were too noisy to show it.
+
+## On a slower machine
+
+Three alternating runs of the same commands and builds on an idle virtual machine with 32 EPYC cores. Its host starved the third pair.
+
+| | 0.8.0 | Now |
+|---|---|---|
+| put, s | 4.43, 2.81, 5.75 | 3.46, 3.18, 4.28 |
+| Other jobs' handoff p99, ms | 602, 220, 315 | 62, 52, 65 |
+| fence, s | 3.62, 2.97, 5.42 | 2.56, 2.38, 3.06 |
+| Other jobs' handoff p99, ms | 258, 253, 410 | 70, 54, 62 |
+| 1M ranks, s | 13.9, 11.7, 16.7 | 7.8, 7.2, 8.5 |
+| Ensemble, start p99, ms | 44, 51, 95 | 42, 44, 48 |
+| Local: p50, ms | 3.20, 2.69, 2.91 | 2.65, 2.61, 3.10 |
+| Dense: p99, ms | 111, 64, 146 | 733, 62, 1,614 |
+| Saturate: commits/s | 219,000, 267,000, 208,000 | 218,000, 221,000, 161,000 |
+
+`dense` collapsed in two of three runs, where its 160,000 commits/s are close to that machine's peak.
