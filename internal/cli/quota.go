@@ -52,9 +52,16 @@ size, and still ends with its grants.`,
 }
 
 func newQuotaRemoveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "remove PREFIX", Short: "Remove a prefix's quota and print the token of the change", Args: requireArguments(1, 1)}
+	command := &cobra.Command{Use: "remove PREFIX | --store", Short: "Remove a quota and print the token of the change", Args: requireArguments(0, 1)}
+	isStore := command.Flags().Bool("store", false, "remove the quota of the whole store, which then may fill its members' memory")
 	validatePrefix := addRawFlag(command)
 	configureAdminCommand(command, defaultAdminTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
+		if *isStore != (len(arguments) == 0) {
+			return newUsageError(command, "expected either PREFIX or --store")
+		}
+		if *isStore {
+			return changePolicyAndPrint(ctx, command, admin, kv.PolicyChange{Kind: kv.ChangeSetStoreQuota, Bytes: kv.NoStoreQuota})
+		}
 		if err := validatePrefix(arguments[0]); err != nil {
 			return err
 		}
@@ -76,11 +83,14 @@ func newQuotaListCommand() *cobra.Command {
 		}
 		text := []byte("USED\tQUOTA\tPREFIX\n")
 		for _, usage := range report.Usages {
-			name := "(store)"
+			name, quota := "(store)", humanize.IBytes(usage.Bytes)
+			if usage.Bytes == kv.NoStoreQuota {
+				quota = "none"
+			}
 			if usage.GetPrefix() != "" {
 				name = quoteIfNeeded(usage.GetPrefix())
 			}
-			text = fmt.Appendf(text, "%s\t%s\t%s\n", humanize.IBytes(usage.UsedBytes), humanize.IBytes(usage.Bytes), name)
+			text = fmt.Appendf(text, "%s\t%s\t%s\n", humanize.IBytes(usage.UsedBytes), quota, name)
 		}
 		return printColumns(command.OutOrStdout(), string(text))
 	})

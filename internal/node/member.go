@@ -17,6 +17,7 @@ import (
 	"holloway.example/rootcast/internal/member"
 	"holloway.example/rootcast/internal/member/frontend"
 	"holloway.example/rootcast/internal/member/memory"
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/node/config"
 	"holloway.example/rootcast/internal/node/credentials"
 	"holloway.example/rootcast/internal/node/monitor"
@@ -74,7 +75,7 @@ func BootstrapMember(options MemberOptions) error {
 	}
 	replicaConfig.TreeSeed = loaded.DeriveTreeSeed(cluster.StoreID)
 	limits := statemachine.DefaultLimits()
-	limits.QuotaBytes = cmp.Or(cluster.QuotaBytes, limits.QuotaBytes)
+	limits.QuotaBytes = cmp.Or(cluster.QuotaBytes, kv.NoStoreQuota)
 	waitForPredecessor(context.Background(), options.DataDirectory)
 	return member.Bootstrap(replicaConfig, cluster.StoreID, limits)
 }

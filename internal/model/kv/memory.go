@@ -1,6 +1,12 @@
 package kv
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
+
+// NoStoreQuota is the quota of a store that only its MemoryLimit bounds.
+const NoStoreQuota uint64 = math.MaxInt64
 
 // MemoryLimit is the memory that one member may use, and how much replicated state fits in it. The zero value is no limit.
 type MemoryLimit struct {

@@ -34,7 +34,7 @@ type Limits struct {
 	LeaseCount, LeasedKeyBytes uint64
 }
 
-// DefaultLimits returns the limits of a new store.
+// DefaultLimits returns the limits of a new store. A bootstrap replaces QuotaBytes by that of the cluster file, or by kv.NoStoreQuota.
 func DefaultLimits() Limits { return Limits{}.fillDefaults() }
 
 func (l Limits) fillDefaults() Limits {
