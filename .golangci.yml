@@ -331,7 +331,10 @@ linters:
             - holloway.example/rootcast/client
             - holloway.example/rootcast/internal/harness/bench/
             - holloway.example/rootcast/internal/cli/devcluster
+            - holloway.example/rootcast/internal/client/adminclient
             - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/node/config
+            - holloway.example/rootcast/internal/node/credentials
             - holloway.example/rootcast/internal/platform/mutation
             - holloway.example/rootcast/internal/platform/poll
             - holloway.example/rootcast/internal/platform/prefetch

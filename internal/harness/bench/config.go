@@ -74,7 +74,7 @@ type config struct {
 	reusesKeys                               bool
 	deadline                                 time.Duration
 	queueLength, workerCount, contenderCount int
-	exchangePlacement                        string
+	exchangePlacement, heavyPlacement        string
 	rankProcessCount, allgatherCallerCount   int
 }
 
@@ -97,7 +97,7 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.IntVar(&c.connectionsPerBroker, "connections", 0, "connections to each broker, or 0 for one for each session (default: the scale's)")
 	flags.Float64Var(&c.OfferedCommitRate, "commit-rate", 0, "commits a second (default: the scale's)")
 	flags.Float64Var(&c.OfferedReadRate, "read-rate", 0, "keys read a second (default: the scale's)")
-	flags.IntVar(&c.concurrency, "concurrency", 0, "requests in flight from each generator in saturate (default: its sessions, up to 4096)")
+	flags.IntVar(&c.concurrency, "concurrency", 0, "requests in flight from each generator in saturate (default: its sessions, up to 4096), or small commits in noisy (default 2048)")
 	flags.Float64Var(&c.OfferedJobRate, "job-rate", 2000, "job starts a second in ensemble; 100 at small")
 	flags.StringVar(&c.ExchangeMode, "exchange-mode", string(modePut), "calls with which ranks publish their addresses: put, fence or allgather")
 	flags.IntVar(&c.RankCount, "ranks", 0, "ranks of the large job in exchange and restart-job (default: 80% of --sessions)")
@@ -109,6 +109,7 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.IntVar(&c.workerCount, "workers", 200, "workers that claim them")
 	flags.IntVar(&c.contenderCount, "contenders", 1000, "contenders for the lock in its phase lock_many")
 	flags.IntVar(&c.heavyConnectionCount, "heavy-connections", 200, "connections that send the largest commits in noisy")
+	flags.StringVar(&c.heavyPlacement, "heavy-placement", placementAll, "brokers of the small commits in noisy: all, one, or apart (a half that has no other jobs)")
 	flags.DurationVar(&c.hopDelay, "hop-delay", 50*time.Millisecond, "delay that lag and restart inject at each hop")
 	flags.IntVar(&c.watchCount, "watches", 100_000, "idle watches in the second half of watch")
 	flags.IntVar(&c.leaseCount, "leases", 250_000, "live leases in the second half of lease")
@@ -251,6 +252,7 @@ func (c *config) validate(selected workload) error {
 		checkRange("watches", c.watchCount, 0, keyspace.IndexLimit),
 		checkRange("leases", c.leaseCount, 0, keyspace.IndexLimit),
 		checkRange("heavy-connections", c.heavyConnectionCount, 1, maxInFlightCount),
+		checkChoice("heavy-placement", c.heavyPlacement, placementAll, placementOne, placementApart),
 		checkRange("metrics-interval", c.metricsInterval, time.Second, time.Hour),
 		c.checkPhases(selected.phaseNames),
 		checkRange("hop-delay", c.hopDelay, 0, time.Minute),

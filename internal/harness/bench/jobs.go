@@ -103,7 +103,11 @@ func (g *generator) runTraffic(ctx context.Context, streams []stream, measure fu
 
 // connectJobs starts jobs on all of this generator's sessions, and waits for the common start.
 func (g *generator) connectJobs(ctx context.Context, excludedEndpointIndex int) (*jobSet, error) {
-	sessions, err := g.connectSessions(ctx, g.listEndpoints(excludedEndpointIndex), g.config.getSessionShare())
+	return g.connectJobsAt(ctx, g.listEndpoints(excludedEndpointIndex))
+}
+
+func (g *generator) connectJobsAt(ctx context.Context, endpointIndexes []int) (*jobSet, error) {
+	sessions, err := g.connectSessions(ctx, endpointIndexes, g.config.getSessionShare())
 	if err != nil {
 		return nil, err
 	}

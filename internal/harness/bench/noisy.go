@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +23,8 @@ import (
 const heavySessionCount = 4
 
 var (
-	heavyActivityNames = []string{"values", "batches", "scans", "storm"}
-	heavyUnits         = map[string]string{"values": "values", "batches": "commits", "scans": "keys", "storm": "rounds"}
+	heavyActivityNames = []string{"values", "batches", "scans", "storm", "commits"}
+	heavyUnits         = map[string]string{"values": "values", "batches": "commits", "scans": "keys", "storm": "rounds", "commits": "commits"}
 	// heavyPrefix is deleted with the jobs of generator 0.
 	heavyPrefix = keyspace.GeneratorPrefix(0) + "heavy/"
 )
@@ -31,9 +33,19 @@ var (
 // Generator 0 is the heavy user. The other generators add only their readers to its storm.
 func (g *generator) runNoisy(ctx context.Context) error {
 	names, sessions := g.config.selectPhases(heavyActivityNames), map[string][]*session{}
-	for _, name := range names {
+	jobEndpoints, heavyEndpoints := g.placeHeavyUser()
+	for _, name := range slices.Clone(names) {
 		count := heavySessionCount
 		switch {
+		case name == "commits":
+			var err error
+			if sessions[name], err = g.connectHeavyUser(ctx, heavyEndpoints); errors.Is(err, errors.ErrUnsupported) {
+				g.addNote("commits did not run: it needs a second user, and so a Rootcast cluster that the benchmark starts")
+				names = slices.DeleteFunc(names, func(other string) bool { return other == name })
+			} else if err != nil {
+				return err
+			}
+			continue
 		case name == "storm":
 			count = g.cluster.EndpointCount()
 		case g.config.generatorIndex != 0:
@@ -47,7 +59,7 @@ func (g *generator) runNoisy(ctx context.Context) error {
 		}
 		sessions[name] = connected
 	}
-	jobs, err := g.connectJobs(ctx, noEndpoint)
+	jobs, err := g.connectJobsAt(ctx, jobEndpoints)
 	if err != nil {
 		return err
 	}
@@ -110,6 +122,8 @@ func (g *generator) measureHeavyUser(ctx context.Context, name string, descripti
 		elapsed, err = user.runStorm(ctx, sessions)
 	case len(sessions) == 0:
 		err = sleep(ctx, elapsed)
+	case name == "commits":
+		elapsed, err = user.sendSmallCommits(ctx, sessions)
 	case name == "scans":
 		elapsed = user.scanStore(ctx, sessions)
 	case name == "values":

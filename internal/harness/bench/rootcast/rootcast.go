@@ -89,11 +89,7 @@ func (c *cluster) Close() (err error) {
 
 // Dial gives the connection no fallback endpoint, as a job process has only its node's broker.
 func (c *cluster) Dial(ctx context.Context, endpointIndex int) (target.Connection, error) {
-	dialed, err := client.Dial(ctx, c.endpoints[endpointIndex])
-	if err != nil {
-		return nil, err
-	}
-	return connection{dialed, c.store}, nil
+	return c.DialAsUser(ctx, endpointIndex, 0)
 }
 
 type connection struct {

@@ -74,6 +74,13 @@ type Session interface {
 	Allgather(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error)
 }
 
+// UserDialer is what a Cluster implements if it tells Unix users apart. Such a cluster is a PipelineOpener.
+type UserDialer interface {
+	// GrantPrefix lets user write under prefix. Its error matches errors.ErrUnsupported if the cluster is attached.
+	GrantPrefix(ctx context.Context, user uint32, prefix string) error
+	DialAsUser(ctx context.Context, endpointIndex int, user uint32) (Connection, error)
+}
+
 // PipelineOpener is what a Cluster implements if its client can keep many calls in flight from one goroutine.
 type PipelineOpener interface {
 	OpenPipeline() (Pipeline, error)
