@@ -203,13 +203,14 @@ func TestRelayLeavesANewLeaderAtOnce(t *testing.T) {
 func TestBurstOfFetchesIsNotHedged(t *testing.T) {
 	f := newBusyRelayFixture(t)
 	f.followers[0].process.SetPaused(true)
-	previousCount := f.relay.GetStats().Hedges
+	// The fetch window of one leaf would keep the burst from the relay.
+	c, previousCount := f.connect("relay"), f.relay.GetStats().Hedges
 	for index := range 1000 {
-		f.client.sendRead(atLeast(0), fmt.Sprint("burst/", index))
+		c.sendRead(atLeast(0), fmt.Sprint("burst/", index))
 	}
 	if f.Run(100 * time.Millisecond); f.relay.GetStats().Hedges != previousCount {
 		t.Errorf("%d fetches of the burst were hedged, expected 0", f.relay.GetStats().Hedges-previousCount)
 	}
 	// The relay still leaves the stalled follower.
-	f.client.expectValues(f.client.lastID, "")
+	c.expectValues(c.lastID, "")
 }

@@ -36,20 +36,24 @@ const (
 	// Those of 64 relays together are about 15 ms of the leader's output at 200 MB/s, and 5 ms of four followers' output.
 	relayCommitWindow, relayFetchRatio = 32, 8
 	// Those of 16 leaves together are about 2 ms of a member's work. See journal/dense-tail.md.
-	leafCommitWindow, leafFetchRatio = 24, 32
+	leafCommitWindow, topLeafFetchRatio = 24, 32
+	// Those of a relay's 108 leaves together are about 10 ms of its work.
+	leafFetchRatio = 4
 )
 
 // configureWindows applies the broker's role. Requests in flight and queued ones stay.
 func (b *Broker) configureWindows() {
 	minLimit, fetchRatio := leafCommitWindow, leafFetchRatio
-	if b.config.Role == role.TopRelay {
+	if b.config.Role.IsRelay() {
 		minLimit, fetchRatio = relayCommitWindow, relayFetchRatio
+	} else if b.config.Role == role.TopLeaf {
+		fetchRatio = topLeafFetchRatio
 	}
 	minLimit = cmp.Or(b.config.MinCommitWindow, minLimit)
 	commits := &b.backend.commitTable
 	commits.isPaced = b.config.Role == role.TopRelay || b.config.Role == role.TopLeaf
 	commits.window.SetMinLimit(minLimit)
-	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), commits.isPaced, minLimit*fetchRatio)
+	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), minLimit*fetchRatio)
 }
 
 // Reconfigure moves the broker to another position in the tree, and keeps its clients and its version.

@@ -30,21 +30,26 @@ func startRelayWithWindow(t *testing.T, minCommitWindow int) (*testWorld, *scrip
 }
 
 func TestReadPassesAnotherJobsBurst(t *testing.T) {
-	const burstCount = 30_000
-	w, member, c := startPacedRelay(t)
-	for index := range burstCount {
-		c.sendRead(atLeast(0), fmt.Sprintf("jobs/large/%d/address", index))
-	}
-	otherID := c.sendRead(atLeast(0), "jobs/small/0/address")
-	if w.Run(windowTestDelay / 2); member.readKeyCount != 256 {
-		t.Fatalf("%d keys were in flight, expected the least window of 256", member.readKeyCount)
-	}
-	if w.Run(2 * windowTestDelay); c.frames[otherID] == nil || c.frames[burstCount] != nil {
-		t.Fatal("the other job's read did not pass the burst in the second round trip")
-	}
 	// A window that doubles needs 7 round trips, and a fixed one 118.
-	if w.Run(6 * windowTestDelay); len(c.frames) != burstCount+1 {
-		t.Errorf("%d of %d reads were answered after 8 round trips", len(c.frames), burstCount+1)
+	const windowCount = 117
+	for brokerRole, leastKeyCount := range map[role.Role]int{role.TopRelay: 256, role.Relay: 256, role.Leaf: 96} {
+		w, burstCount := newTestWorld(t), windowCount*leastKeyCount
+		member := w.startMember("member", 1)
+		w.startBroker("broker", broker.Config{Role: brokerRole, LinkDelay: transport.Delay{Base: windowTestDelay}}, "member")
+		c := w.connect("broker")
+		for index := range burstCount {
+			c.sendRead(atLeast(0), fmt.Sprintf("jobs/large/%d/address", index))
+		}
+		otherID := c.sendRead(atLeast(0), "jobs/small/0/address")
+		if w.Run(windowTestDelay / 2); member.readKeyCount != leastKeyCount {
+			t.Fatalf("role %d: %d keys were in flight, expected the least window of %d", brokerRole, member.readKeyCount, leastKeyCount)
+		}
+		if w.Run(2 * windowTestDelay); c.frames[otherID] == nil || c.frames[uint64(burstCount)] != nil {
+			t.Fatalf("role %d: the other job's read did not pass the burst in the second round trip", brokerRole)
+		}
+		if w.Run(6 * windowTestDelay); len(c.frames) != burstCount+1 {
+			t.Errorf("role %d: %d of %d reads were answered after 8 round trips", brokerRole, len(c.frames), burstCount+1)
+		}
 	}
 }
 

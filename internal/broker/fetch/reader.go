@@ -47,9 +47,8 @@ type Reader struct {
 	waiters   *server.WaiterTable
 	wideReads *server.WideReadQueue
 	counters  *Counters
-	// pendingBytes is server.Options.PendingBytes, and isPaced is set if window applies.
+	// pendingBytes is server.Options.PendingBytes.
 	pendingBytes int
-	isPaced      bool
 	window       flow.Window
 	segments     segmentQueue
 	// resumedKeyCount counts toward maxResumedKeys.
@@ -71,8 +70,8 @@ func NewReader(entries *Entries, waiters *server.WaiterTable, wideReads *server.
 }
 
 // ConfigureReads keeps the reads in flight and the queued ones. minWindow is the least limit of the send window, in keys.
-func (m *Reader) ConfigureReads(pendingBytes int, isPaced bool, minWindow int) {
-	m.pendingBytes, m.isPaced = pendingBytes, isPaced
+func (m *Reader) ConfigureReads(pendingBytes, minWindow int) {
+	m.pendingBytes = pendingBytes
 	m.window.SetMinLimit(minWindow)
 }
 
@@ -189,7 +188,7 @@ func (e *entryRead) continueFrom(items []kv.Item, missing []int) {
 // fetchMissing starts a fetch at the head, or queues the read. Only such fetches are paced, because a far-future token would hold the window.
 func (e *entryRead) fetchMissing(items []kv.Item, missing []int, isWide bool) {
 	m, keys := e.reader, e.keys
-	mustWait := m.isPaced && e.fetchCount == 0 && e.segment == 0 && m.window.IsFull()
+	mustWait := e.fetchCount == 0 && e.segment == 0 && m.window.IsFull()
 	if mustWait && len(keys) <= server.MaxNarrowReadKeys {
 		m.waitForWindow(e.request, keys[missing[0]], len(missing), e.resumeStep)
 		return
@@ -215,7 +214,7 @@ func (e *entryRead) fetchMissing(items []kv.Item, missing []int, isWide bool) {
 	}
 	if e.segment == segmentUnpaced {
 		m.segments.unpacedCount++
-	} else if m.isPaced {
+	} else {
 		e.windowKeyCount, e.fetchTime = windowCost, m.loop.TurnTime()
 		m.window.StartRequest(windowCost)
 	}

@@ -7,12 +7,12 @@ type Role uint8
 const (
 	// Leaf serves only local clients, and its parent is a relay.
 	Leaf Role = iota
-	// TopLeaf is a leaf whose parent is a member. It paces its commits and fetches. It may read from the leader, because
+	// TopLeaf is a leaf whose parent is a member. It paces its commits. It may read from the leader, because
 	// members without relays have few children, and a read from the leader is fresh soonest.
 	TopLeaf
 	// Relay has child brokers, and its parent is another relay.
 	Relay
-	// TopRelay is a relay whose parent is a member. It paces its commits, fetches and packets. The leader is its least
+	// TopRelay is a relay whose parent is a member. It paces its commits and packets. The leader is its least
 	// preferred parent, so that the leader spends its cores and bandwidth on commits. See journal/scale.md.
 	TopRelay
 )
