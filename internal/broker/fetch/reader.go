@@ -18,10 +18,6 @@ const volatileInterval = 150 * time.Millisecond
 // maxPartialFetches bounds the fetches of a wide read that ask for only some of its keys.
 const maxPartialFetches = 3
 
-// maxResumedKeys is the keys of queued reads after which the loop serves its connections again. The window does not bound
-// them, because a read that the cache can answer by its turn takes no share of it.
-const maxResumedKeys = 2048
-
 // versionMarks samples the head's version once in each volatileInterval.
 type versionMarks struct {
 	previous, current uint64
@@ -51,8 +47,6 @@ type Reader struct {
 	pendingBytes int
 	window       flow.Window
 	segments     segmentQueue
-	// resumedKeyCount counts toward maxResumedKeys.
-	resumedKeyCount int
 	// forwardedBytes is the cost of the reads that were forwarded because the head was too old for them.
 	forwardedBytes int
 	// narrowKeyCount is the number of keys that reads other than wide ones are fetching at the head.
@@ -96,18 +90,6 @@ func (m *Reader) waitForWindow(r *server.Request, key []byte, cost int, resume f
 	m.counters.PacedReads++
 	m.entries.upstream.Burst.CountKeys(cost, m.loop.TurnTime()) // A small window would hide the start of a burst.
 	m.window.Queue.Push(0, key, cost, r.Postpone(resume))
-}
-
-// resumeStep is step at the read's turn in the window.
-func (e *entryRead) resumeStep() {
-	m := e.reader
-	m.resumedKeyCount += len(e.keys)
-	e.step()
-	if m.resumedKeyCount >= maxResumedKeys {
-		m.resumedKeyCount = 0
-		m.window.SetPaused(true)
-		m.loop.Post(func() { m.window.SetPaused(false) })
-	}
 }
 
 // entryRead is a point read that could not be answered at once.
@@ -190,7 +172,7 @@ func (e *entryRead) fetchMissing(items []kv.Item, missing []int, isWide bool) {
 	m, keys := e.reader, e.keys
 	mustWait := e.fetchCount == 0 && e.segment == 0 && m.window.IsFull()
 	if mustWait && len(keys) <= server.MaxNarrowReadKeys {
-		m.waitForWindow(e.request, keys[missing[0]], len(missing), e.resumeStep)
+		m.waitForWindow(e.request, keys[missing[0]], len(missing), e.step)
 		return
 	}
 	if e.mayFetchPartially(len(missing)) {
