@@ -91,6 +91,7 @@ type client struct {
 	calls    map[uint64]func(wire.Type, []byte)
 	lastID   uint64
 	logIndex uint64
+	mergerID uint64
 }
 
 // call sends request, with the backoff of the real client, until it gets a reply that is no error.
@@ -141,6 +142,10 @@ func (c *client) HandleFrame(frame []byte) {
 	if handle := c.calls[id]; handle != nil {
 		delete(c.calls, id)
 		handle(messageType, body)
+	} else if messageType == wire.TypeWelcome {
+		var welcome wire.Welcome
+		mustSucceed(c.load.codec.Parse(body, &welcome))
+		c.mergerID, c.logIndex = welcome.MergerID, welcome.Head.LogIndex
 	}
 }
 

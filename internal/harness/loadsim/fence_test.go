@@ -1,0 +1,87 @@
+//go:build !race
+
+package loadsim
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/client/retry"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event/simulated"
+)
+
+var (
+	fenceRelayCount = flag.Int("relays", exascale.RelayCount, "relays of BenchmarkFence")
+	fenceLeafCount  = flag.Int("leaves", exascale.LeavesPerRelay, "leaves of each relay in BenchmarkFence")
+	fenceRankCount  = flag.Int("ranks", 84, "ranks on each leaf in BenchmarkFence")
+	fenceSpread     = flag.Duration("spread", 100*time.Millisecond, "time over which the ranks of BenchmarkFence start")
+	fenceLinkRate   = flag.Float64("link-rate", 1250e6, "bytes a second of each link in BenchmarkFence")
+)
+
+const fenceBarrierName = "job/large-exchange/addresses"
+
+// fence publishes the address of rank, and calls done when the barrier releases it.
+func (c *client) fence(rank, size int, done func()) {
+	cluster := c.load.cluster
+	body := wire.CommitBody{
+		ID:          wire.NewPartID(wire.ComputeMergeGroup(c.mergerID, fenceBarrierName), wire.CommitID{Sequence: uint64(rank)}),
+		RecentIndex: c.logIndex,
+		Txn:         kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: string(formatAddressKey(rank)), Value: cluster.DrawValue(addressBytes)}}},
+	}
+	request := &wire.Fence{
+		Commit: wire.Commit{Timeout: wire.MaxFenceTimeout, Body: c.load.codec.Append(nil, &body)},
+		Name:   fenceBarrierName, Rank: uint32(rank), Size: uint32(size), Ticket: cluster.Random.Uint64(),
+	}
+	var reply wire.FenceReply
+	var finishArrival func()
+	finishArrival = func() {
+		if reply.Result != kv.CodeOK || reply.Arrival.Outcome != wire.BarrierReleased && reply.Arrival.Outcome != wire.BarrierTimedOut {
+			panic(fmt.Sprintf("the fence of rank %d has result %s and outcome %d", rank, reply.Result, reply.Arrival.Outcome))
+		}
+		if reply.Arrival.Outcome == wire.BarrierReleased {
+			done()
+			return
+		}
+		arrival := &wire.Arrive{Timeout: time.Minute, Name: request.Name, Round: reply.Round, Size: request.Size, Ranks: []uint32{request.Rank}, Ticket: request.Ticket}
+		c.call(arrival, &reply.Arrival, retry.Backoff{}, finishArrival)
+	}
+	c.call(request, &reply, retry.Backoff{}, finishArrival)
+}
+
+// BenchmarkFence reports the simulated time and traffic of a large job's fence. See journal/fence-at-scale.md.
+func BenchmarkFence(b *testing.B) {
+	scale := Scale{
+		MemberCount: *memberCount, RelayCount: *fenceRelayCount, LeavesPerRelay: *fenceLeafCount,
+		CommitsPerSecond: 20_000, ReadsPerSecond: 1000, HasJobCommits: true, LeafCacheBytes: 128 << 10,
+	}
+	for b.Loop() {
+		c := Start(*firstSeed, scale, func(*simulated.World) *slog.Logger { return slog.New(slog.DiscardHandler) })
+		for _, machine := range c.Machines {
+			machine.BytesPerSecond, machine.PacketTime = *fenceLinkRate, 5*time.Microsecond
+		}
+		c.Run(time.Second)
+		startTime, leader, before := c.Now(), c.FindLeader(), c.SumCounters()
+		sentBytes, size := leader.Machine.SentBytes, len(c.Leaves)**fenceRankCount
+		waitingCount := size
+		for rank := range size {
+			c.Schedule(c.DrawDuration(0, *fenceSpread), func() { c.load.clients[rank%len(c.Leaves)].fence(rank, size, func() { waitingCount-- }) })
+		}
+		if !c.RunUntil(time.Minute, func() bool { return waitingCount == 0 }) {
+			b.Fatalf("%d of %d ranks still wait after a minute", waitingCount, size)
+		}
+		endTime, after := c.Now(), c.SumCounters()
+		b.ReportMetric((endTime - startTime).Seconds(), "fence-s")
+		b.ReportMetric(float64(leader.Machine.SentBytes-sentBytes)/1e6, "leader-MB")
+		b.ReportMetric(float64(after.Hedges-before.Hedges), "hedges")
+		b.ReportMetric(float64(after.ParentConnections-before.ParentConnections), "moves")
+		b.ReportMetric(float64(after.Elections-before.Elections), "elections")
+		c.Run(settleTime)
+		b.ReportMetric(c.Handoffs().MeasureQuantile(0.5, startTime, endTime).Seconds()*1000, "handoff-p50-ms")
+		b.ReportMetric(min(c.Handoffs().MeasureQuantile(0.99, startTime, endTime), time.Hour).Seconds()*1000, "handoff-p99-ms")
+	}
+}
