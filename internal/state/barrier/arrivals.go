@@ -39,7 +39,7 @@ func (h *arrivalSet) Code(c *wire.Codec) {
 	wire.Slice(c, &h.callers, math.MaxInt32, wire.Uint)
 }
 
-// computeChecksum omits the callers, which round.countCaller adds one at a time.
+// computeChecksum omits the callers, which Round.replaceCallers adds one at a time.
 func (h *arrivalSet) computeChecksum() uint64 {
 	var flags uint64
 	if h.isProvisional {
@@ -66,7 +66,7 @@ func compareArrivalSetDeadlines(a, b arrivalSetDeadline) int {
 type roundArrivals struct {
 	byID      *btreemap.BTreeMap[uint64, arrivalSet]
 	deadlines *btreemap.BTreeMap[arrivalSetDeadline, struct{}]
-	// duplicateCounts holds, by rank, the number of callers beyond the first.
+	// duplicateCounts holds, by rank, the number of its arrival sets beyond the first.
 	duplicateCounts     map[uint32]int
 	checksum, byteCount uint64
 }
@@ -173,17 +173,14 @@ func (r *Round) storeArrivalSet(next arrivalSet) {
 	r.arrivalSets.deadlines.ReplaceOrInsert(arrivalSetDeadline{next.deadline, next.id}, struct{}{})
 	r.arrivalSets.checksum += next.computeChecksum()
 	r.arrivalSets.byteCount += arrivalSetBytes
+	r.arrivalSets.byteCount += callerBytes * uint64(len(next.callers)-len(previous.callers))
 	for removed, added := previous.callers, next.callers; len(removed)+len(added) > 0; {
-		switch {
-		case len(added) == 0 || len(removed) > 0 && removed[0] < added[0]:
-			r.uncountCaller(next.id, removed[0])
-			removed = removed[1:]
-		case len(removed) == 0 || added[0] < removed[0]:
-			r.countCaller(next.id, added[0])
-			added = added[1:]
-		default:
-			removed, added = removed[1:], added[1:]
+		rank := min(getFirstRank(removed), getFirstRank(added))
+		removedCount, addedCount := countLeadingCallers(removed, rank), countLeadingCallers(added, rank)
+		if !slices.Equal(removed[:removedCount], added[:addedCount]) {
+			r.replaceCallers(next.id, rank, removed[:removedCount], added[:addedCount])
 		}
+		removed, added = removed[removedCount:], added[addedCount:]
 	}
 	r.updateDeadline()
 }
@@ -199,28 +196,43 @@ func (r *Round) updateDeadline() {
 	r.deadline = earliest.deadline
 }
 
-func (r *Round) countCaller(arrivalSetID uint64, caller wire.Caller) {
-	r.arrivalSets.checksum += replicated.HashNumbers(arrivalSetID, uint64(caller))
-	r.arrivalSets.byteCount += callerBytes
-	if rank := caller.Rank(); r.hasRank(rank) {
-		r.arrivalSets.duplicateCounts[rank]++
-	} else {
-		r.toggleRank(rank)
-		r.arrivedCount++
+// getFirstRank returns a number above every rank if callers is empty.
+func getFirstRank(callers []wire.Caller) uint32 {
+	if len(callers) == 0 {
+		return math.MaxUint32
 	}
+	return callers[0].Rank()
 }
 
-func (r *Round) uncountCaller(arrivalSetID uint64, caller wire.Caller) {
-	r.arrivalSets.checksum -= replicated.HashNumbers(arrivalSetID, uint64(caller))
-	r.arrivalSets.byteCount -= callerBytes
-	switch rank := caller.Rank(); r.arrivalSets.duplicateCounts[rank] {
-	case 0:
+func countLeadingCallers(callers []wire.Caller, rank uint32) (count int) {
+	for count < len(callers) && callers[count].Rank() == rank {
+		count++
+	}
+	return count
+}
+
+// replaceCallers takes all callers of rank that an arrival set had, and all that it has now.
+func (r *Round) replaceCallers(arrivalSetID uint64, rank uint32, removed, added []wire.Caller) {
+	for _, caller := range removed {
+		r.arrivalSets.checksum -= replicated.HashNumbers(arrivalSetID, uint64(caller))
+	}
+	for _, caller := range added {
+		r.arrivalSets.checksum += replicated.HashNumbers(arrivalSetID, uint64(caller))
+	}
+	switch duplicateCounts := r.arrivalSets.duplicateCounts; {
+	case len(removed) > 0 && len(added) > 0:
+	case len(added) > 0 && r.hasRank(rank):
+		duplicateCounts[rank]++
+	case len(added) > 0:
+		r.toggleRank(rank)
+		r.arrivedCount++
+	case duplicateCounts[rank] == 0:
 		r.toggleRank(rank)
 		r.arrivedCount--
-	case 1:
-		delete(r.arrivalSets.duplicateCounts, rank)
+	case duplicateCounts[rank] == 1:
+		delete(duplicateCounts, rank)
 	default:
-		r.arrivalSets.duplicateCounts[rank]--
+		duplicateCounts[rank]--
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/RaduBerinde/btreemap"
 
@@ -19,12 +20,18 @@ const recentOutcomeCount = 2
 // noProvisionalArrivalSets is the last caller of a record whose round had no provisional arrival set, from LevelFencing on. Its rank is above every size.
 const noProvisionalArrivalSets wire.Caller = math.MaxUint64
 
+// minLargeRecordCallers take about a millisecond to sort.
+const minLargeRecordCallers = 1 << 14
+
 // callerRecord lists the callers that waited when the round with an outcome's sequence number ended. These
 // records have a budget of their own, so that large barriers do not evict outcomes.
 type callerRecord struct {
-	sequence uint64
-	callers  []wire.Caller // sorted
-	checksum uint64
+	sequence    uint64
+	callerCount int
+	// A large record has mergeCallers in place of callers. Few rounds are resumed, and sorting would stall the state machine.
+	callers      []wire.Caller // sorted
+	mergeCallers func() []wire.Caller
+	checksum     uint64
 }
 
 // Code implements wire.Layout, for the fields that cannot be derived.
@@ -33,13 +40,21 @@ func (r *callerRecord) Code(c *wire.Codec) {
 	wire.Slice(c, &r.callers, math.MaxInt32, wire.Uint)
 }
 
+// listCallers returns the callers in order. It is safe from any goroutine.
+func (r *callerRecord) listCallers() []wire.Caller {
+	if r.mergeCallers != nil {
+		return r.mergeCallers()
+	}
+	return r.callers
+}
+
 func (r *callerRecord) measureBytes() uint64 {
-	return arrivalSetBytes + callerBytes*uint64(len(r.callers))
+	return arrivalSetBytes + callerBytes*uint64(r.callerCount)
 }
 
 func (r *callerRecord) hasCallers(callers ...wire.Caller) bool {
 	for _, caller := range callers {
-		if _, isFound := slices.BinarySearch(r.callers, caller); !isFound {
+		if _, isFound := slices.BinarySearch(r.listCallers(), caller); !isFound {
 			return false
 		}
 	}
@@ -51,43 +66,61 @@ func (r *callerRecord) mayHaveUnresumableCall(rank uint32) bool {
 	if r.hasCallers(noProvisionalArrivalSets) {
 		return r.hasCallers(wire.NewCaller(rank, 0))
 	}
-	index, _ := slices.BinarySearch(r.callers, wire.NewCaller(rank, 0))
-	return index < len(r.callers) && r.callers[index].Rank() == rank
+	callers := r.listCallers()
+	index, _ := slices.BinarySearch(callers, wire.NewCaller(rank, 0))
+	return index < len(callers) && callers[index].Rank() == rank
 }
 
-// ListCallers returns the sorted callers of all arrival sets, in linear time if each arrival set has consecutive ranks.
+// ListCallers returns the sorted callers of all arrival sets.
 func (r *Round) ListCallers() []wire.Caller {
 	if !r.hasArrivalSets() {
 		return nil
 	}
-	var lists [][]wire.Caller
-	for _, stored := range r.listArrivalSets() {
+	return mergeCallerLists(listCallerLists(r.listArrivalSets()))
+}
+
+func listCallerLists(arrivalSets []arrivalSet) (lists [][]wire.Caller) {
+	for _, stored := range arrivalSets {
 		lists = append(lists, stored.callers)
 	}
+	return lists
+}
+
+// mergeCallerLists takes linear time if each of the sorted lists has consecutive ranks. It reorders lists.
+func mergeCallerLists(lists [][]wire.Caller) []wire.Caller {
 	slices.SortFunc(lists, slices.Compare)
 	callers := slices.Concat(lists...)
 	slices.Sort(callers)
 	return callers
 }
 
-// recordRoundCallers follows the recordOutcome of open, which has holds.
+// recordRoundCallers follows the recordOutcome of open, which has arrival sets.
 func (t *Table) recordRoundCallers(level replicated.Level, open Round) {
-	record := callerRecord{sequence: t.sequence, callers: open.ListCallers()}
+	arrivalSets := open.listArrivalSets()
+	lists := listCallerLists(arrivalSets)
 	if !level.LacksArrivalSetConfirmations() {
 		t.markUnrecordedOutcomes()
-		if !slices.ContainsFunc(open.listArrivalSets(), func(stored arrivalSet) bool { return stored.isProvisional }) {
-			record.callers = slices.Concat(record.callers, []wire.Caller{noProvisionalArrivalSets})
+		if !slices.ContainsFunc(arrivalSets, func(stored arrivalSet) bool { return stored.isProvisional }) {
+			lists = append(lists, []wire.Caller{noProvisionalArrivalSets})
 		}
 	}
-	t.recordCallers(record)
+	t.recordCallers(t.sequence, lists...)
 	t.evictCallers()
 }
 
-// replicated.RecordCallers adds a complete record, whose sequence number is above all others.
-func (t *Table) recordCallers(record callerRecord) {
-	record.checksum = replicated.HashNumbers(record.sequence)
-	for _, caller := range record.callers {
-		record.checksum += replicated.HashNumbers(record.sequence, uint64(caller))
+// recordCallers adds the record of the sorted and immutable lists, whose sequence number is above all others.
+func (t *Table) recordCallers(sequence uint64, lists ...[]wire.Caller) {
+	record := callerRecord{sequence: sequence, checksum: replicated.HashNumbers(sequence)}
+	for _, callers := range lists {
+		record.callerCount += len(callers)
+		for _, caller := range callers {
+			record.checksum += replicated.HashNumbers(sequence, uint64(caller))
+		}
+	}
+	if record.callerCount < minLargeRecordCallers {
+		record.callers = mergeCallerLists(lists)
+	} else {
+		record.mergeCallers = sync.OnceValue(func() []wire.Caller { return mergeCallerLists(lists) })
 	}
 	t.callers.ReplaceOrInsert(record.sequence, record)
 	t.callerIndex.addRecord(t.callers, record)
@@ -99,7 +132,7 @@ func (t *Table) recordCallers(record callerRecord) {
 // record with sequence number 0. Until the first eviction, isEvicted is then false for those outcomes.
 func (t *Table) markUnrecordedOutcomes() {
 	if t.callers.Len() == 0 && len(t.queue) > 1 {
-		t.recordCallers(callerRecord{})
+		t.recordCallers(0)
 	}
 }
 

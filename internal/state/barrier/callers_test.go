@@ -17,7 +17,7 @@ func (d *driver) requireResumption(t *testing.T, call wire.Resumption, expectedR
 
 // completeRound passes the barrier "b" of size 1 with ticket.
 func (d *driver) completeRound(ticket uint64) {
-	d.sendArrivalSet("b", 1, wire.ArrivalSet{ID: 1, TTL: wire.MaxArrivalSetTTL, Callers: wire.AppendCallers(nil, 0, ticket)})
+	d.sendArrivalSet(1, wire.ArrivalSet{ID: 1, TTL: wire.MaxArrivalSetTTL, Callers: wire.AppendCallers(nil, 0, ticket)})
 }
 
 func TestNewCallIDDoesNotMatchCallerWithoutTicket(t *testing.T) {
@@ -62,7 +62,7 @@ func TestCallWithoutTicketFindsOnlyUnreceivedOutcomesOfItsRank(t *testing.T) {
 	d.completeRound(1)
 	d.completeRound(2)
 	for range recentOutcomeCount {
-		d.sendArrivalSet("b", 3, buildArrivalSet(2))
+		d.sendArrivalSet(3, buildArrivalSet(2))
 		d.AbortRounds(d.context, "b", 0, nil)
 	}
 	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRecent}, 1, wire.BarrierReleased)
@@ -80,7 +80,31 @@ func TestCallWithoutTicketIgnoresRoundsOfResumableCalls(t *testing.T) {
 	d.requireResumption(t, call, 1, wire.BarrierReleased)
 	provisional := buildArrivalSet(0)
 	provisional.IsProvisional, provisional.IsConfirmed = true, true
-	d.sendArrivalSet("b", 1, provisional)
+	d.sendArrivalSet(1, provisional)
 	d.completeRound(2)
 	d.requireResumption(t, call, 2, wire.BarrierReleased)
+}
+
+func TestCallsAreFoundInLargeRoundAndAroundIt(t *testing.T) {
+	const size, brokerCount = minLargeRecordCallers, 3
+	d := newDriver(replicated.LevelFencing, Limits{})
+	buildTicket := func(number uint32) uint64 { return replicated.HashNumbers(uint64(number)) | 1<<63 }
+	d.completeRound(buildTicket(size))
+	for id := range uint32(brokerCount) {
+		sent := wire.ArrivalSet{ID: uint64(id), TTL: wire.MaxArrivalSetTTL}
+		for rank := id; rank < size; rank += brokerCount {
+			sent.Callers = wire.AppendCallers(sent.Callers, rank, buildTicket(rank))
+		}
+		d.sendArrivalSet(size, sent)
+	}
+	d.completeRound(buildTicket(size + 1))
+	for range 2 {
+		d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRound, Ticket: buildTicket(size)}, 0, wire.BarrierReleased)
+		d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRound, Ticket: buildTicket(size + 1)}, 2, wire.BarrierReleased)
+		for rank := range uint32(size) {
+			d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRound, Rank: rank, Ticket: buildTicket(rank)}, 1, wire.BarrierReleased)
+			d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRound, Rank: rank, Ticket: buildTicket(rank) + 1}, 3, 0)
+		}
+		d.restoreTable(t)
+	}
 }

@@ -51,7 +51,7 @@ func (s *State) ExportRecords(level replicated.Level, emitRecord replicated.Emit
 		emitRecord(replicated.RecordOutcome, ended)
 	}
 	for _, record := range s.callers.Ascend(btreemap.Min[uint64](), btreemap.Max[uint64]()) {
-		record.callers = emitChunks(record.callers)
+		record.callers = emitChunks(record.listCallers())
 		emitRecord(replicated.RecordCallers, &record)
 	}
 	for _, open := range s.rounds.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
@@ -83,8 +83,7 @@ func (t *Table) ImportRecord(codec *wire.Codec, kind byte, body []byte) (err err
 	case replicated.RecordCallers:
 		var decoded callerRecord
 		if err = codec.Parse(body, &decoded); err == nil {
-			decoded.callers = slices.Concat(leadingCallers, decoded.callers)
-			t.recordCallers(decoded)
+			t.recordCallers(decoded.sequence, leadingCallers, decoded.callers)
 		}
 	case replicated.RecordArrivalSet:
 		var decoded arrivalSetRecord

@@ -44,20 +44,37 @@ type callerIndex struct {
 
 // addRecord follows the insertion of newest into records.
 func (x *callerIndex) addRecord(records *btreemap.BTreeMap[uint64, callerRecord], newest callerRecord) {
-	x.recordCount++
-	x.callerCount += len(newest.callers)
-	if x.recordCount < filterRecordCount && x.callerCount < filterCallerCount {
+	if newest.callerCount >= minLargeRecordCallers {
+		if x.recordCount > 0 {
+			x.addFilter(records, newest.sequence-1, x.buildWords(records, newest.sequence-1))
+		}
+		// Limits.OutcomeBytes keeps large records few, so every search visits them.
+		x.addFilter(records, newest.sequence, []uint64{math.MaxUint64})
 		return
 	}
-	filter := callerFilter{start: x.end, end: newest.sequence, words: make([]uint64, x.callerCount/callersPerFilterWord+1)}
-	for _, record := range records.Ascend(btreemap.GT(x.end), btreemap.Max[uint64]()) {
+	x.recordCount++
+	x.callerCount += newest.callerCount
+	if x.recordCount >= filterRecordCount || x.callerCount >= filterCallerCount {
+		x.addFilter(records, newest.sequence, x.buildWords(records, newest.sequence))
+	}
+}
+
+// buildWords returns the filter of the records in (x.end, end], none of which is large.
+func (x *callerIndex) buildWords(records *btreemap.BTreeMap[uint64, callerRecord], end uint64) []uint64 {
+	filter := callerFilter{words: make([]uint64, x.callerCount/callersPerFilterWord+1)}
+	for _, record := range records.Ascend(btreemap.GT(x.end), btreemap.LE(end)) {
 		for _, caller := range record.callers {
 			word, mask := filter.locateBits(replicated.HashNumbers(uint64(caller)))
 			*word |= mask
 		}
 	}
+	return filter.words
+}
+
+// addFilter covers the records in (x.end, end], and drops the filters of evicted ones.
+func (x *callerIndex) addFilter(records *btreemap.BTreeMap[uint64, callerRecord], end uint64, words []uint64) {
 	oldestSequence, _, _ := records.Min()
-	*x = callerIndex{filters: slices.Concat(x.listFilters(oldestSequence), []callerFilter{filter}), end: filter.end}
+	*x = callerIndex{filters: slices.Concat(x.listFilters(oldestSequence), []callerFilter{{x.end, end, words}}), end: end}
 }
 
 // listFilters returns the filters that cover sequence or later records.

@@ -25,8 +25,9 @@ func newDriver(level replicated.Level, limits Limits) *driver {
 	}
 }
 
-func (d *driver) sendArrivalSet(name string, size uint32, sent wire.ArrivalSet) {
-	arrival := &wire.ArrivalSets{Name: name, Round: d.ChooseRound(name), Size: size, ArrivalSets: []wire.ArrivalSet{sent}}
+// sendArrivalSet arrives at the barrier "b".
+func (d *driver) sendArrivalSet(size uint32, sent wire.ArrivalSet) {
+	arrival := &wire.ArrivalSets{Name: "b", Round: d.ChooseRound("b"), Size: size, ArrivalSets: []wire.ArrivalSet{sent}}
 	result, err := d.ApplyArrival(d.context, arrival, nil)
 	if err != nil {
 		panic(err)

@@ -251,20 +251,24 @@ func TestResumedCallGetsOnlyItsOwnOutcome(t *testing.T) {
 	requireEqual(t, "other call after eviction", resumeCall(2), wire.BarrierForgotten)
 }
 
-// BenchmarkLargeBarrier applies one round of 200,000 ranks on 4,000 brokers, in 40 entries.
+// BenchmarkLargeBarrier applies one round of 1M ranks, which are on 12,000 brokers in turn. Its last entry ends the round.
 func BenchmarkLargeBarrier(b *testing.B) {
-	const brokerCount, ranksPerBroker, brokersPerEntry = 4000, 50, 100
+	const brokerCount, size, brokersPerEntry = 12_000, 1_008_000, 20
 	d, arrivalSets := newArrivalSetDriver(Limits{}), make([]wire.ArrivalSet, brokerCount)
-	for rank := range uint32(brokerCount * ranksPerBroker) {
-		next := &arrivalSets[rank/ranksPerBroker]
+	for rank := range uint32(size) {
+		next := &arrivalSets[rank%brokerCount]
 		next.ID, next.TTL = replicated.HashNumbers(uint64(rank)), wire.MaxArrivalSetTTL
-		next.Callers = append(next.Callers, wire.NewCaller(rank, next.ID))
+		next.Callers = wire.AppendCallers(next.Callers, rank, next.ID)
 	}
+	var lastEntryDuration time.Duration
 	for b.Loop() {
 		for chunk := range slices.Chunk(arrivalSets, brokersPerEntry) {
-			d.applyBatch(0, AppendArrivalSets(nil, 1, &wire.ArrivalSets{Name: "b", Round: d.readRound("b"), Size: brokerCount * ranksPerBroker, ArrivalSets: chunk}))
+			start := time.Now()
+			d.applyBatch(0, AppendArrivalSets(nil, 1, &wire.ArrivalSets{Name: "b", Round: d.readRound("b"), Size: size, ArrivalSets: chunk}))
+			lastEntryDuration = time.Since(start)
 		}
 	}
+	b.ReportMetric(lastEntryDuration.Seconds()*1000, "last-entry-ms")
 	requireEqual(b, "completed round count", d.version, uint64(b.N))
 }
 
