@@ -37,8 +37,8 @@ type arrivalSetTable struct {
 	memory    *memoryLedger
 	announcer *announcer
 	arrive    func(*wire.ArrivalSets, func(*wire.ArriveReply, error))
-	// forwarded merges the wire.ArrivalSets of child brokers, and forwardedAtOnce those of small barriers.
-	forwarded, forwardedAtOnce merger[arrivalKey, wire.ArriveReply]
+	// forwarded merges the wire.ArrivalSets of child brokers, for each of forwardingClasses.
+	forwarded [len(forwardingClasses)]merger[arrivalKey, wire.ArriveReply]
 	// baseID is random, so that no two processes share a wire.ArrivalSet.ID.
 	baseID    uint64
 	lastEpoch uint64
@@ -100,8 +100,9 @@ func newArrivalSetTable(requests *requestTable, random *rand.Rand, arrive func(*
 	if random != nil {
 		t.baseID = random.Uint64()
 	}
-	t.forwarded.init(loop, arrivalInterval, t.forwardArrivalSets)
-	t.forwardedAtOnce.init(loop, 0, t.forwardArrivalSets)
+	for index, class := range forwardingClasses {
+		t.forwarded[index].init(loop, class.interval, t.forwardArrivalSets)
+	}
 	t.throttle.init(loop, 0, func() {
 		scheduled := t.scheduled
 		t.scheduled = nil
@@ -117,8 +118,9 @@ func newArrivalSetTable(requests *requestTable, random *rand.Rand, arrive func(*
 
 func (t *arrivalSetTable) reset() {
 	t.logTime = 0
-	t.forwarded.discard()
-	t.forwardedAtOnce.discard()
+	for index := range t.forwarded {
+		t.forwarded[index].discard()
+	}
 	for _, h := range t.byKey {
 		h.remove()
 	}
@@ -169,9 +171,11 @@ func (h *arrivalSet) enqueueCall() {
 }
 
 // computeCallInterval delays an arrival by a fraction of the time that the first one has waited. So ranks that arrive together
-// cost a few calls and no noticeable time, and the calls of a long round stay rare in proportion to the members' work for each.
+// cost a few calls and no noticeable time. The bound keeps the calls of a long round rare in proportion to the members' work
+// for each, which grows with the arrival set, and to the number of brokers that make them, which grows with the barrier.
 func (h *arrivalSet) computeCallInterval(now time.Duration) time.Duration {
-	return min(max((now-h.openTime)/4, minArrivalInterval), arrivalInterval+time.Duration(h.rankCount)*time.Microsecond)
+	maxInterval := arrivalInterval + time.Duration(h.rankCount)*time.Microsecond + time.Duration(h.key.size)*arrivalIntervalPerRank
+	return min(max((now-h.openTime)/4, minArrivalInterval), maxInterval)
 }
 
 // scheduleRenewal makes the next call withdraw the arrivals that have ended, and list all others.
@@ -301,12 +305,15 @@ func (h *arrivalSet) handleFailure(err error) {
 	h.timer.Reset(min(max(now-h.firstFailureTime, minArrivalSetRetryDelay), maxArrivalSetRetryDelay))
 }
 
-// arrivalInterval is the least time between a relay's batches of arrivals. It bounds the requests that a large barrier
-// keeps open upstream. A barrier of up to maxSmallBarrierSize ranks has too few to be worth that delay.
-const (
-	arrivalInterval, minArrivalInterval = 2 * time.Millisecond, 100 * time.Microsecond
-	maxSmallBarrierSize                 = 256
-)
+// These bound computeCallInterval.
+const minArrivalInterval, arrivalInterval, arrivalIntervalPerRank = 100 * time.Microsecond, 2 * time.Millisecond, 50 * time.Nanosecond
+
+// forwardingClasses has the least time between a relay's batches of arrivals, by the barrier's size. It bounds the
+// commands of a large barrier, and the requests that it keeps open upstream. A small one has too few to be worth a delay.
+var forwardingClasses = [...]struct {
+	maxSize  uint32
+	interval time.Duration
+}{{256, 0}, {1 << 16, arrivalInterval}, {math.MaxUint32, 5 * arrivalInterval}}
 
 // maxClientBarriers keeps one client to an eighth of the store's open rounds.
 const maxClientBarriers = 1 << 14
@@ -335,10 +342,11 @@ func (t *arrivalSetTable) serveArrivalSets(r *Request, message *wire.ArrivalSets
 	for index := range message.ArrivalSets {
 		callerCount += len(message.ArrivalSets[index].Callers)
 	}
-	forwarded := &t.forwarded
-	if message.Size <= maxSmallBarrierSize {
-		forwarded = &t.forwardedAtOnce
+	classIndex := 0
+	for message.Size > forwardingClasses[classIndex].maxSize {
+		classIndex++
 	}
+	forwarded := &t.forwarded[classIndex]
 	if group := forwarded.groups[key]; group != nil && group.callerCount+callerCount > maxArrivalSetRanks {
 		t.forwardArrivalSets(key, group)
 		forwarded.groups[key] = new(mergedGroup[wire.ArriveReply])
