@@ -167,8 +167,24 @@ func (c *connection) sendRequest(call *call, request wire.Message, timeout time.
 	c.pending[call.id] = call
 	c.inFlightBytes += call.costBytes
 	isReader = c.takeReaderRole()
-	c.flushAndUnlock()
+	if isBarrierRequest(request) && len(c.pending) >= minCoalescingBatch {
+		// The ranks of this process tend to arrive together, and each waits for the last.
+		c.deferFlushAndUnlock()
+	} else {
+		c.flushAndUnlock()
+	}
 	return isReader, nil
+}
+
+func isBarrierRequest(request wire.Message) bool {
+	switch request := request.(type) {
+	case *wire.Fence, *wire.Arrive:
+		return true
+	case *wire.ReadIndex:
+		return request.Barrier != ""
+	default:
+		return false
+	}
 }
 
 // queueRequest encodes request with the next ID and returns its size. The caller holds mutex.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"runtime"
 	"slices"
 	"syscall"
 
@@ -14,6 +15,8 @@ const (
 	maxCallerWrites = 4
 	// drainStepBytes is the granularity at which a long write counts as broker activity.
 	drainStepBytes = 256 << 10
+	// maxDeferredBytes of requests do not wait for a deferred flush.
+	maxDeferredBytes = 16 << 10
 )
 
 // output coalesces the requests of a connection into few writes.
@@ -26,6 +29,8 @@ type output struct {
 	// Guarded by connection.mutex.
 	queue     []byte
 	hasWriter bool
+	// isFlushDeferred is set while a goroutine of deferFlushAndUnlock has yet to flush.
+	isFlushDeferred bool
 
 	// Owned by the writer.
 	batch        []byte
@@ -63,6 +68,24 @@ func (c *connection) flushAndUnlock() {
 	} else {
 		c.writeAndUnlock()
 	}
+}
+
+// deferFlushAndUnlock is flushAndUnlock after the runnable goroutines have queued their requests, which then share one write.
+func (c *connection) deferFlushAndUnlock() {
+	if len(c.output.queue) >= maxDeferredBytes {
+		c.flushAndUnlock()
+		return
+	}
+	if !c.output.isFlushDeferred && !c.output.hasWriter {
+		c.output.isFlushDeferred = true
+		go func() {
+			runtime.Gosched()
+			c.mutex.Lock()
+			c.output.isFlushDeferred = false
+			c.flushAndUnlock()
+		}()
+	}
+	c.mutex.Unlock()
 }
 
 // writeAndUnlock is flushAndUnlock for the writer.

@@ -69,7 +69,7 @@ func BenchmarkFence(b *testing.B) {
 		sentBytes, size := leader.Machine.SentBytes, len(c.Leaves)**fenceRankCount
 		waitingCount := size
 		for rank := range size {
-			c.Schedule(c.DrawDuration(0, *fenceSpread), func() { c.load.clients[rank%len(c.Leaves)].fence(rank, size, func() { waitingCount-- }) })
+			c.Schedule(c.DrawDuration(0, *fenceSpread+1), func() { c.load.clients[rank%len(c.Leaves)].fence(rank, size, func() { waitingCount-- }) })
 		}
 		if !c.RunUntil(time.Minute, func() bool { return waitingCount == 0 }) {
 			b.Fatalf("%d of %d ranks still wait after a minute", waitingCount, size)
