@@ -55,7 +55,13 @@ func (p *Packer) PackEntry(data []byte) []byte {
 			bodyStart := len(data) - len(rest) - len(next.body)
 			p.packTag(len(data)-len(batch), bodyStart)
 			p.packClientID(bodyStart)
-			wire.VisitKeyOffsets(next.body, func(offset int) { p.packPrefix(sourceKey, bodyStart+offset, bodyStart+len(next.body)) })
+			bodyEnd := bodyStart + len(next.body)
+			wire.VisitKeyOffsets(next.body,
+				func(offset int) { p.packPrefix(sourceKey, bodyStart+offset, bodyEnd) },
+				// The IDs of a merged commit's parts start with its group.
+				func(offset int) {
+					p.packPrefix(sourceTag, bodyStart+offset, min(bodyStart+offset+clientIDBytes, bodyEnd))
+				})
 		}
 		batch = rest
 	}

@@ -8,25 +8,34 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
-// buildJobEntry returns an entry with commits of eight clients, and the size of its keys and values.
-func buildJobEntry(commitCount int) (data []byte, payloadBytes int) {
+// buildJobEntry returns an entry with commits of eight clients, and the size of its keys and values. The last partCount are parts of a merged commit.
+func buildJobEntry(commitCount, partCount int) (data []byte, payloadBytes int) {
 	source := rand.NewChaCha8([32]byte{})
-	var batch []byte
+	var batch, parts []byte
 	for index := range commitCount {
 		operation := kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprintf("job/%d/rank/%d/address", index%3, index), Value: make([]byte, 100)}
 		_, _ = source.Read(operation.Value)
 		body := wire.CommitBody{ID: wire.CommitID{Client: [16]byte{byte(index % 8), 1}, Sequence: uint64(index)}, RecentIndex: 1 << 20}
 		body.Txn.Operations = []kv.Operation{operation}
-		batch = AppendCommit(batch, 1<<62+uint64(index), new(wire.Codec).Append(nil, &body))
+		if index < commitCount-partCount {
+			batch = AppendCommit(batch, 1<<62+uint64(index), new(wire.Codec).Append(nil, &body))
+		} else {
+			body.ID = wire.NewPartID(testGroup, body.ID)
+			parts = replicated.AppendSized(parts, new(wire.Codec).Append(nil, &body))
+		}
 		payloadBytes += len(operation.Key) + len(operation.Value)
+	}
+	if partCount > 0 {
+		batch = AppendCommit(batch, 1<<62, new(wire.Codec).Append(nil, &wire.CommitBody{Txn: wire.NewMergedTxn("job/barrier", parts)}))
 	}
 	return EncodeEntry(1, AppendPause(batch, 1)), payloadBytes
 }
 
 func TestPackingRemovesMostOverhead(t *testing.T) {
-	data, payloadBytes := buildJobEntry(200)
+	data, payloadBytes := buildJobEntry(200, 0)
 	packed := new(Packer).PackEntry(data)
 	if unpacked, err := UnpackEntry(packed); err != nil || !bytes.Equal(unpacked, data) {
 		t.Fatalf("UnpackEntry returned other data, with error %v", err)
@@ -36,8 +45,20 @@ func TestPackingRemovesMostOverhead(t *testing.T) {
 	}
 }
 
+func TestPackingShortensParts(t *testing.T) {
+	const partCount, expectedSavedBytes = 100, 6
+	data, _ := buildJobEntry(partCount, partCount)
+	packed := new(Packer).PackEntry(data)
+	if unpacked, err := UnpackEntry(packed); err != nil || !bytes.Equal(unpacked, data) {
+		t.Fatalf("UnpackEntry returned other data, with error %v", err)
+	}
+	if len(data)-len(packed) < partCount*expectedSavedBytes {
+		t.Errorf("packed %d bytes into %d, expected at least %d fewer for each of %d parts", len(data), len(packed), expectedSavedBytes, partCount)
+	}
+}
+
 func TestPackingKeepsDamagedEntriesAndRefusesDamagedInput(t *testing.T) {
-	original, _ := buildJobEntry(20)
+	original, _ := buildJobEntry(30, 10)
 	var packer Packer
 	random := rand.New(rand.NewPCG(1, 1))
 	damageBytes := func(input []byte) []byte {
