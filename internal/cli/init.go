@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"holloway.example/rootcast/internal/node/config"
 )
@@ -15,8 +16,9 @@ import (
 const fanoutUsage = "most children of one relay (default: at least 64, and enough to keep all brokers within two hops)"
 
 func newInitCommand() *cobra.Command {
-	var directory, hostFile string
-	var members, hostLists, relayLists []string
+	var directory string
+	var brokers brokerFlags
+	var members []string
 	var fanout int
 	file := config.File{Format: config.Format, StoreID: config.NewStoreID().String()}
 	command := &cobra.Command{
@@ -26,10 +28,14 @@ func newInitCommand() *cobra.Command {
 authority (ca.key), an administrator's credentials (admin.pem) and one file for
 each node. An existing cluster is never overwritten.
 
+The brokers of a rack attach to its first one. With --slurm-topology, each leaf
+switch or block is a rack. A rack omits the members and the dedicated relays.
+
 Copy the cluster file and a node's own credentials to each node. Keep ca.key and
 admin.pem off the nodes.`,
 		Example: `  rootcast init --dir /etc/rootcast --brokers 'compute[0001-4000]' \
-    --member kv1=10.0.0.1:7400 --member kv2=10.0.0.2:7400 --member kv3=10.0.0.3:7400`,
+    --member kv1=10.0.0.1:7400 --member kv2=10.0.0.2:7400 --member kv3=10.0.0.3:7400
+  rootcast init --dir /etc/rootcast --slurm-topology /etc/slurm/topology.conf --member ...`,
 		Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
 			for _, member := range members {
@@ -39,20 +45,11 @@ admin.pem off the nodes.`,
 				}
 				file.Members = append(file.Members, config.Member{Name: name, Address: address})
 			}
-			relays, err := parseHostLists("--dedicated-relays", relayLists)
-			if err != nil {
-				return err
-			}
-			for index := range relays {
-				relays[index].IsDedicated = true
-			}
-			brokers, err := readBrokerRanges(hostLists, hostFile)
-			if err != nil {
-				return err
-			}
-			file.Brokers = slices.Concat(relays, brokers)
 			if command.Flags().Changed("fanout") {
 				file.Fanout = &fanout
+			}
+			if err := brokers.addToFile(&file, command.Flags()); err != nil {
+				return err
 			}
 			path := filepath.Join(directory, "cluster.toml")
 			cluster, err := config.Initialize(path, &file, config.IssueOptions{})
@@ -71,14 +68,56 @@ admin.pem off the nodes.`,
 	flags := command.Flags()
 	flags.StringVar(&directory, "dir", "", "output `DIR`")
 	flags.StringSliceVar(&members, "member", nil, "a member, as `NAME=HOST:PORT`; give 3 or 5")
-	flags.StringArrayVar(&hostLists, "brokers", nil, "host names of brokers, as a `LIST` such as compute[01-64],login1 or sim[1-8]=HOST:PORT; repeatable")
-	flags.StringVar(&hostFile, "brokers-file", "", "`FILE` of further brokers, with one LIST a line")
-	flags.StringArrayVar(&relayLists, "dedicated-relays", nil, "`LIST` of further brokers, on machines without jobs, that relay for all others; repeatable")
+	flags.StringArrayVar(&brokers.hostLists, "brokers", nil, "host names of brokers, as a `LIST` such as compute[01-64],login1 or sim[1-8]=HOST:PORT; repeatable")
+	flags.StringVar(&brokers.hostFile, "brokers-file", "", "`FILE` of further brokers, with one LIST a line")
+	flags.StringArrayVar(&brokers.rackLists, "rack", nil, "a rack of brokers, as `NAME=LIST`, such as rack1=compute[01-40]; repeatable")
+	flags.StringVar(&brokers.slurmTopologyFile, "slurm-topology", "", "Slurm's topology.conf, as a `FILE` of further racks")
+	flags.StringArrayVar(&brokers.relayLists, "dedicated-relays", nil, "`LIST` of further brokers, on machines without jobs, that relay for all others; repeatable")
 	flags.Var(newDecimalFlag(&fanout, 0), "fanout", fanoutUsage)
 	flags.StringVar(&file.Quota, "quota", "", "limit on the total `SIZE` of keys and values, such as 16GiB")
 	requireFlags(command, "dir", "member")
-	command.MarkFlagsOneRequired("brokers", "brokers-file")
+	command.MarkFlagsOneRequired("brokers", "brokers-file", "rack", "slurm-topology")
 	return command
+}
+
+// brokerFlags holds the flags of init that list brokers.
+type brokerFlags struct {
+	hostLists, relayLists, rackLists []string
+	hostFile, slurmTopologyFile      string
+}
+
+func (f *brokerFlags) addToFile(file *config.File, flags *pflag.FlagSet) error {
+	relays, err := parseHostLists("--dedicated-relays", f.relayLists)
+	if err != nil {
+		return err
+	}
+	for index := range relays {
+		relays[index].IsDedicated = true
+	}
+	brokers, err := parseHostLists("--brokers", f.hostLists)
+	if err != nil {
+		return err
+	}
+	if flags.Changed("brokers-file") {
+		listed, err := readHostFile(f.hostFile)
+		if err != nil {
+			return fmt.Errorf("--brokers-file %q: %w", f.hostFile, err)
+		}
+		brokers = append(brokers, listed...)
+	}
+	racks, err := parseRacks(f.rackLists)
+	if err != nil {
+		return err
+	}
+	if flags.Changed("slurm-topology") {
+		listed, err := config.ReadSlurmTopology(f.slurmTopologyFile)
+		if err != nil {
+			return fmt.Errorf("--slurm-topology: %w", err)
+		}
+		racks = append(racks, listed...)
+	}
+	file.Brokers = slices.Concat(relays, brokers)
+	return file.AddRacks(racks)
 }
 
 func parseHostLists(flagName string, hostLists []string) (ranges []config.BrokerRange, err error) {
@@ -92,20 +131,25 @@ func parseHostLists(flagName string, hostLists []string) (ranges []config.Broker
 	return ranges, nil
 }
 
-// readBrokerRanges returns the brokers of hostLists, and then those of hostFile if it is set.
-func readBrokerRanges(hostLists []string, hostFile string) ([]config.BrokerRange, error) {
-	ranges, err := parseHostLists("--brokers", hostLists)
-	if err != nil || hostFile == "" && len(ranges) > 0 {
-		return ranges, err
-	}
-	input, err := os.Open(hostFile)
+func readHostFile(path string) ([]config.BrokerRange, error) {
+	input, err := os.Open(path)
 	if err != nil {
-		return nil, fmt.Errorf("--brokers-file %q: %w", hostFile, err)
+		return nil, err
 	}
 	defer input.Close()
-	listed, err := config.ReadHostList(input)
-	if err != nil {
-		return nil, fmt.Errorf("--brokers-file %q: %w", hostFile, err)
+	return config.ReadHostList(input)
+}
+
+func parseRacks(rackLists []string) (racks []config.Rack, err error) {
+	for _, rackList := range rackLists {
+		name, hostList, _ := strings.Cut(rackList, "=")
+		hosts, err := config.ExpandHostList(hostList)
+		if err != nil {
+			return nil, fmt.Errorf("--rack %.64q: %w", name, err)
+		} else if name == "" || len(hosts) == 0 || strings.Contains(hostList, "=") {
+			return nil, fmt.Errorf("--rack %.300q: expected NAME=LIST, such as rack1=compute[01-40]; give addresses with --brokers", rackList)
+		}
+		racks = append(racks, config.Rack{Name: name, Hosts: hosts})
 	}
-	return append(ranges, listed...), nil
+	return racks, nil
 }

@@ -59,7 +59,7 @@ func newRootCommand() *cobra.Command {
 		newMoveCommand(), newCopyCommand(), newLockCommand(), newExportCommand(), newImportCommand(),
 		newBarrierCommand(), newFenceCommand(), newAllgatherCommand(), newLeaseCommand(), newWatchCommand(), newStatusCommand(), newExecCommand())
 	addCommandGroup(root, "Commands that set up and run nodes:",
-		newDevCommand(), newDemoCommand(), newInitCommand(), newCertCommand(), newMemberCommand(), newBrokerCommand())
+		newDevCommand(), newDemoCommand(), newInitCommand(), newTopologyCommand(), newCertCommand(), newMemberCommand(), newBrokerCommand())
 	addCommandGroup(root, "Commands that use an administrator's certificate:",
 		newGrantCommand(), newRevokeCommand(), newGrantsCommand(), newQuotaCommand(), newDeleteEverythingCommand(),
 		newBackupCommand(), newRestoreCommand())

@@ -41,7 +41,7 @@ func (o *Options) loadTopology() (survey.Topology, error) {
 		topology.Members = append(topology.Members, event.Endpoint{Name: member.Name, Address: address, Service: event.ServiceStore})
 	}
 	for index := range cluster.Brokers {
-		topology.PreferredParents[cluster.Brokers[index].Name] = cluster.ListParents(&cluster.Brokers[index])[0].Name
+		topology.PreferredParents[cluster.Brokers[index].Name] = cluster.GetPreferredParent(&cluster.Brokers[index])
 	}
 	return topology, nil
 }

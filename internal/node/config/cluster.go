@@ -24,9 +24,9 @@ type Cluster struct {
 	Members         []Member
 	Brokers         []Broker // in file order
 
-	relaysByDepth    [][]*Broker
-	memberChildCount int
-	denials          credentials.Denials
+	relaysByDepth  map[int][]*Broker
+	memberChildren []*Broker
+	denials        credentials.Denials
 }
 
 // Broker is one broker and its position in the tree.
@@ -35,16 +35,15 @@ type Broker struct {
 	Address string // only a relay listens on it
 	// Depth is the number of hops to a member through preferred parents.
 	Depth int
-	// IsRelay reports whether another broker lists this one as a parent.
+	// IsRelay reports whether other brokers may list this one as a parent.
 	IsRelay bool
-	// IsDedicated is BrokerRange.IsDedicated.
+	// Group and IsDedicated are those of the BrokerRange.
+	Group       string
 	IsDedicated bool
 
-	group        string
-	parent       *Broker // nil at depth 1
-	siblingIndex int     // among the children of parent, or among the brokers at depth 1
-	childCount   int
-	relayIndex   int // in Cluster.relaysByDepth[Depth]
+	parent      *Broker // nil at depth 1
+	memberIndex int     // of the preferred parent at depth 1
+	children    []*Broker
 }
 
 // Resolve validates the file and computes the broker tree.
@@ -111,7 +110,7 @@ func (c *Cluster) addBrokers(brokerRange BrokerRange) error {
 			host, port = brokerRange.Host, port+index
 		}
 		address := net.JoinHostPort(host, strconv.Itoa(port))
-		c.Brokers = append(c.Brokers, Broker{Name: name, Address: address, IsDedicated: brokerRange.IsDedicated, group: brokerRange.Group})
+		c.Brokers = append(c.Brokers, Broker{Name: name, Address: address, IsDedicated: brokerRange.IsDedicated, Group: brokerRange.Group})
 	}
 	return nil
 }

@@ -115,16 +115,21 @@ func newFile(memberCount, fanout int, brokers ...config.BrokerRange) *config.Fil
 	return file
 }
 
+func drawRanges(t *rapid.T, mayBeDedicated bool) []config.BrokerRange {
+	var ranges []config.BrokerRange
+	for index := range rapid.IntRange(1, 8).Draw(t, "range count") {
+		ranges = append(ranges, config.BrokerRange{
+			Names:       fmt.Sprintf("range%d-[1-%d]", index, rapid.IntRange(1, 40).Draw(t, "broker count")),
+			Group:       rapid.SampledFrom([]string{"", "a", "b", "c"}).Draw(t, "group"),
+			IsDedicated: mayBeDedicated && rapid.IntRange(0, 5).Draw(t, "dedicated if 5") == 5,
+		})
+	}
+	return ranges
+}
+
 func TestEveryParentIsAListeningNodeOfLowerDepth(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var ranges []config.BrokerRange
-		for index := range rapid.IntRange(1, 8).Draw(t, "range count") {
-			ranges = append(ranges, config.BrokerRange{
-				Names:       fmt.Sprintf("range%d-[1-%d]", index, rapid.IntRange(1, 40).Draw(t, "broker count")),
-				Group:       rapid.SampledFrom([]string{"", "a", "b", "c"}).Draw(t, "group"),
-				IsDedicated: rapid.IntRange(0, 5).Draw(t, "dedicated if 5") == 5,
-			})
-		}
+		ranges := drawRanges(t, true)
 		memberCount, fanout := rapid.SampledFrom([]int{1, 3, 5}).Draw(t, "member count"), rapid.IntRange(1, 9).Draw(t, "fanout")
 		cluster, err := newFile(memberCount, fanout, ranges...).Resolve()
 		if err != nil {
@@ -133,6 +138,9 @@ func TestEveryParentIsAListeningNodeOfLowerDepth(t *testing.T) {
 		childCounts := map[string]int{}
 		for _, broker := range cluster.Brokers {
 			parents, seen := cluster.ListParents(&broker), map[string]bool{}
+			if preferred := cluster.GetPreferredParent(&broker); preferred != parents[0].Name {
+				t.Fatalf("%s prefers %s, and has parents %v", broker.Name, preferred, parents)
+			}
 			if !broker.IsDedicated {
 				childCounts[parents[0].Name]++
 			} else if broker.Depth != 1 {
@@ -197,7 +205,7 @@ func expectPreferredParents(t *testing.T, expected string, fanout int, brokers .
 }
 
 func TestGroupIsTheSubtreeOfItsFirstBroker(t *testing.T) {
-	expectPreferredParents(t, "a1>kv0 a2>a1 a3>a1 a4>a2 a5>a3 b1>kv1 b2>b1 c1>a1 c2>c1 b3>b1", 2,
+	expectPreferredParents(t, "a1>kv1 a2>a1 a3>a1 a4>a2 a5>a3 b1>kv2 b2>b1 c1>a1 c2>c1 b3>b1", 2,
 		config.BrokerRange{Names: "a[1-5]", Group: "a"}, config.BrokerRange{Names: "b[1-2]", Group: "b"},
 		config.BrokerRange{Names: "c[1-2]", Group: "c"}, config.BrokerRange{Names: "b3", Group: "b"})
 }
@@ -228,11 +236,19 @@ func TestInitializeNeverOverwrites(t *testing.T) {
 	}
 }
 
-func BenchmarkParse10000Brokers(b *testing.B) {
-	contents := []byte(strings.Replace(sampleFile, "[008-010,7]", "[00001-10000]", 1))
-	for b.Loop() {
-		if _, err := config.Parse(contents); err != nil {
-			b.Fatal(err)
-		}
+// BenchmarkFindOwnParents times what a broker does at each start and reload.
+func BenchmarkFindOwnParents(b *testing.B) {
+	for _, brokerCount := range []int{4000, 12000, 20000, config.MaxBrokerCount - 2} {
+		text := strings.Replace(sampleFile, "fanout = 2", fmt.Sprint("fanout = ", config.ChooseFanout(brokerCount)), 1)
+		contents := []byte(strings.Replace(text, "[008-010,7]", fmt.Sprintf("[00001-%d]", brokerCount), 1))
+		b.Run(fmt.Sprint(brokerCount), func(b *testing.B) {
+			for b.Loop() {
+				cluster, err := config.Parse(contents)
+				if err != nil {
+					b.Fatal(err)
+				}
+				cluster.ListParents(&cluster.Brokers[brokerCount-1])
+			}
+		})
 	}
 }

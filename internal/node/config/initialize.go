@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"holloway.example/rootcast/internal/node/credentials"
 )
@@ -14,7 +13,7 @@ import (
 // nothing if file is invalid, or if path or that directory exists. Without a fan-out or dedicated relays, it writes that of ChooseFanout.
 func Initialize(path string, file *File, options IssueOptions) (*Cluster, error) {
 	cluster, err := file.Resolve()
-	if err == nil && file.Fanout == nil && !slices.ContainsFunc(file.Brokers, func(brokers BrokerRange) bool { return brokers.IsDedicated }) {
+	if err == nil && file.Fanout == nil && !file.hasDedicatedRelays() {
 		file.Fanout = new(ChooseFanout(len(cluster.Brokers)))
 		cluster, err = file.Resolve()
 	}

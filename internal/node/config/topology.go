@@ -1,6 +1,10 @@
 package config
 
-import "holloway.example/rootcast/internal/platform/event"
+import (
+	"slices"
+
+	"holloway.example/rootcast/internal/platform/event"
+)
 
 // maxFallbackRelays is the number of other relays that a broker tries before the members.
 const maxFallbackRelays = 2
@@ -24,17 +28,17 @@ func (c *Cluster) splitGroups() (ungrouped *subtree, groups []*subtree) {
 	byName := map[string]*subtree{"": ungrouped}
 	for index := range c.Brokers {
 		broker := &c.Brokers[index]
-		if byName[broker.group] == nil {
+		if byName[broker.Group] == nil {
 			groups = append(groups, new(subtree))
-			byName[broker.group] = groups[len(groups)-1]
+			byName[broker.Group] = groups[len(groups)-1]
 		}
-		if group := byName[broker.group]; broker.IsDedicated {
+		if group := byName[broker.Group]; broker.IsDedicated {
 			group.roots = append(group.roots, broker)
 		}
 	}
 	for index := range c.Brokers {
 		broker := &c.Brokers[index]
-		switch group := byName[broker.group]; {
+		switch group := byName[broker.Group]; {
 		case broker.IsDedicated:
 		case group != ungrouped && len(group.roots) == 0:
 			group.roots, ungrouped.brokers = []*Broker{broker}, append(ungrouped.brokers, broker)
@@ -46,54 +50,62 @@ func (c *Cluster) splitGroups() (ungrouped *subtree, groups []*subtree) {
 }
 
 // buildTree assigns every broker a depth and a preferred parent. Dedicated relays have up to dedicatedFanout children.
-// Nodes of different releases share a cluster file, so no release may change the tree of a file that an earlier one accepts.
+//
+// Nodes of different releases share a cluster file, so no release may change the depths or the set of relays for a file that
+// an earlier one accepts. Given those, any relay of the depth above is a valid parent. See journal/stable-parents.md.
 func (c *Cluster) buildTree(fanout, dedicatedFanout int) {
-	attachToMembers := func(broker *Broker) {
-		broker.Depth, broker.siblingIndex = 1, c.memberChildCount
-		c.memberChildCount++
-	}
-	for index := range c.Brokers {
-		if c.Brokers[index].IsDedicated {
-			attachToMembers(&c.Brokers[index])
-		}
-	}
 	ungrouped, groups := c.splitGroups()
 	if len(ungrouped.roots) == 0 {
 		rootCount := min(fanout, len(ungrouped.brokers))
 		ungrouped.roots, ungrouped.brokers = ungrouped.brokers[:rootCount], ungrouped.brokers[rootCount:]
-		for _, root := range ungrouped.roots {
-			attachToMembers(root)
+	}
+	for _, root := range ungrouped.roots {
+		root.Depth = 1
+	}
+	for index := range c.Brokers {
+		if broker := &c.Brokers[index]; broker.IsDedicated || broker.Depth == 1 {
+			broker.Depth, c.memberChildren = 1, append(c.memberChildren, broker)
 		}
+	}
+	for index, memberIndex := range assignParents(listNames(c.memberChildren), c.listMemberNames(), len(c.Members)) {
+		c.memberChildren[index].memberIndex = memberIndex
+	}
+	for _, group := range groups {
+		group.roots[0].IsRelay = len(group.brokers) > 0
 	}
 	for _, tree := range append([]*subtree{ungrouped}, groups...) {
 		attachLevels(tree.roots, tree.brokers, fanout, dedicatedFanout)
 	}
+	c.relaysByDepth = map[int][]*Broker{}
 	for index := range c.Brokers {
 		if broker := &c.Brokers[index]; broker.IsRelay {
-			for len(c.relaysByDepth) <= broker.Depth {
-				c.relaysByDepth = append(c.relaysByDepth, nil)
-			}
-			broker.relayIndex = len(c.relaysByDepth[broker.Depth])
 			c.relaysByDepth[broker.Depth] = append(c.relaysByDepth[broker.Depth], broker)
 		}
 	}
 }
 
-// attachLevels attaches brokers below parents, one full level at a time. A level
-// is distributed evenly over the fewest relays that can hold it, and over at
-// least two if possible, so that a child has a relay to fall back on. It uses every dedicated relay.
+// attachLevels attaches brokers below parents, one full level at a time. A level makes relays of the fewest parents that can
+// hold it, and of at least two if possible, so that a child has a relay to fall back on. It makes relays of all dedicated ones.
+// It is distributed over those, and over the parents that are the relays of a group.
 func attachLevels(parents, brokers []*Broker, fanout, dedicatedFanout int) {
 	for len(brokers) > 0 {
-		level := brokers[:min(len(parents)*fanout, len(brokers))]
-		relayCount := min(len(parents), max(2, (len(level)+fanout-1)/fanout))
+		maxChildCount, modulus := fanout, fanout
 		if parents[0].IsDedicated {
-			level, relayCount = brokers[:min(len(parents)*dedicatedFanout, len(brokers))], len(parents)
+			// No modulus is independent of the number of dedicated relays.
+			maxChildCount, modulus = dedicatedFanout, 0
 		}
-		for index, broker := range level {
-			parent := parents[index%relayCount]
-			broker.parent, broker.Depth, broker.siblingIndex = parent, parent.Depth+1, parent.childCount
+		level := brokers[:min(len(parents)*maxChildCount, len(brokers))]
+		relayCount := min(len(parents), len(level))
+		if !parents[0].IsDedicated {
+			relayCount = min(relayCount, max(2, divideRoundingUp(len(level), fanout)))
+		}
+		for _, parent := range parents[:relayCount] {
 			parent.IsRelay = true
-			parent.childCount++
+		}
+		relays := slices.DeleteFunc(slices.Clone(parents), func(parent *Broker) bool { return !parent.IsRelay })
+		for index, relayIndex := range assignParents(listNames(level), listNames(relays), modulus) {
+			broker, parent := level[index], relays[relayIndex]
+			broker.parent, broker.Depth, parent.children = parent, parent.Depth+1, append(parent.children, broker)
 		}
 		parents, brokers = level, brokers[len(level):]
 	}
@@ -108,33 +120,49 @@ func (c *Cluster) ListParents(broker *Broker) []event.Endpoint {
 	addParent := func(name, address string, isRelay bool) {
 		parents = append(parents, event.Endpoint{Name: name, Address: address, Service: event.ServiceStore, IsRelay: isRelay})
 	}
-	memberOffset := broker.siblingIndex
-	if broker.parent != nil {
-		relays := c.relaysByDepth[broker.parent.Depth]
-		for _, index := range orderCandidates(len(relays), broker.parent.relayIndex, broker.siblingIndex, 1+maxFallbackRelays) {
+	var memberIndexes []int
+	if parent := broker.parent; parent != nil {
+		relays := c.relaysByDepth[parent.Depth]
+		indexes := rankParents(broker.Name, listNames(parent.children), listNames(relays), slices.Index(relays, parent))
+		for _, index := range indexes[:min(len(indexes), 1+maxFallbackRelays)] {
 			addParent(relays[index].Name, relays[index].Address, true)
 		}
-		memberOffset += broker.parent.relayIndex
+		memberIndexes = sortByAffinity(broker.Name, c.listMemberNames())
+	} else {
+		siblings := slices.DeleteFunc(slices.Clone(c.memberChildren), func(other *Broker) bool { return other.memberIndex != broker.memberIndex })
+		memberIndexes = rankParents(broker.Name, listNames(siblings), c.listMemberNames(), broker.memberIndex)
 	}
-	memberCount := len(c.Members)
-	for _, index := range orderCandidates(memberCount, memberOffset%memberCount, memberOffset/memberCount, memberCount) {
+	for _, index := range memberIndexes {
 		addParent(c.Members[index].Name, c.Members[index].Address, false)
 	}
 	return parents
 }
 
-// orderCandidates returns up to limit distinct indexes below count: preferred,
-// and then the other indexes, rotated by rotation.
-func orderCandidates(count, preferred, rotation, limit int) []int {
-	indexes := []int{preferred}
-	for step := range min(count, limit) - 1 {
-		indexes = append(indexes, (preferred+1+(rotation+step)%(count-1))%count)
+// GetPreferredParent returns the name of the first of ListParents, in constant time.
+func (c *Cluster) GetPreferredParent(broker *Broker) string {
+	if broker.parent != nil {
+		return broker.parent.Name
 	}
-	return indexes
+	return c.Members[broker.memberIndex].Name
+}
+
+func listNames(brokers []*Broker) []string {
+	names := make([]string, len(brokers))
+	for index, broker := range brokers {
+		names[index] = broker.Name
+	}
+	return names
+}
+
+func (c *Cluster) listMemberNames() (names []string) {
+	for _, member := range c.Members {
+		names = append(names, member.Name)
+	}
+	return names
 }
 
 // CountChildren returns the number of brokers whose preferred parent is b.
-func (b *Broker) CountChildren() int { return b.childCount }
+func (b *Broker) CountChildren() int { return len(b.children) }
 
 // CountMemberChildren returns the number of brokers at depth 1.
-func (c *Cluster) CountMemberChildren() int { return c.memberChildCount }
+func (c *Cluster) CountMemberChildren() int { return len(c.memberChildren) }
