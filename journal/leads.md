@@ -127,6 +127,4 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 - One run of the slow-link scenarios ended with "the members did not start", and 80 further starts did not repeat it.
 - One of six rounds of concurrent `member force-recover` commands left no leader. It was not investigated.
 - In `exchange` on 0.8.0, 62,500 ranks on each broker all failed with `overloaded`, from its memory for requests. [baselines-0.8.0.md](baselines-0.8.0.md) has the command.
-- `memory-overfull-follower-cannot-catch-up` passed twice on an idle machine, and failed once beside the end-to-end tests: the follower exited with `out of memory` at 200 MiB of data and a limit of 1 GiB.
-  The members' larger heap slack is a guess. No trigger repeats it yet, so it has no expected failure.
-- In the same run, `TestLeaseRunEndsBeforeItsLease` failed after 0.3 s. Its message was not kept, and six runs alone passed.
+- On a busy machine, `TestLeaseRunEndsBeforeItsLease` failed after 0.3 s. Its message was not kept, and six runs alone passed.

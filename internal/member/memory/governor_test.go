@@ -1,12 +1,15 @@
 package memory
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/platform/slab"
@@ -103,4 +106,24 @@ func TestImportMayExceedTheQuotaButNotTheBudget(t *testing.T) {
 		t.Errorf("an import of %d bytes has error %v, expected the limit", editor.DataBytes(), err)
 	}
 	editor.Finish()
+}
+
+func TestEmptySlabsAreFreeUnderRlimit(t *testing.T) {
+	const treeBytes, marginBytes = 256 << 20, 4 << 30
+	overwriteTree(tree.New(1).Edit(), treeBytes, 1)
+	tree.Reclaim()
+	status, err := readProcessStatus()
+	var original unix.Rlimit
+	if err = errors.Join(err, unix.Getrlimit(unix.RLIMIT_DATA, &original)); err == nil {
+		err = unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: status.VmData + marginBytes, Max: original.Max})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = unix.Setrlimit(unix.RLIMIT_DATA, &original) }()
+	limits, _ := readLimits()
+	found := limits[slices.IndexFunc(limits, func(found limit) bool { return found.cause == "RLIMIT_DATA" })]
+	if freeBytes := found.totalBytes - found.usedBytes; freeBytes < marginBytes+treeBytes/2 {
+		t.Errorf("%d bytes are free, expected the margin of %d and the %d of the dropped tree", freeBytes, marginBytes, treeBytes)
+	}
 }

@@ -1,6 +1,7 @@
 """A voter whose data fits once in its limit must return after an outage in which the leader has truncated its log.
 
-The follower has an RLIMIT_DATA of 1 GiB and 450 MiB of entries. With --control, it misses only a few commits.
+The follower has an RLIMIT_DATA of 1 GiB and 450 MiB of entries, and starts the threads of a machine with 64 cores.
+With --control, it misses only a few commits.
 """
 
 import os
@@ -13,6 +14,7 @@ from lib.scenario import abort_scenario, check_condition, exit_with_result
 KEY_COUNT, BATCH_SIZE = 27_000, 500
 MISSED_COMMIT_COUNT = 2 if "--control" in sys.argv else 200
 VALUE = os.urandom(8192).hex()
+FOLLOWER_WRAPPER = ["env", "GOMAXPROCS=64", "prlimit", f"--data={1 << 30}"]
 
 with Deployment("kv1", "kv2", "kv3") as store:
     follower = store.members[2]
@@ -23,7 +25,7 @@ with Deployment("kv1", "kv2", "kv3") as store:
 
     def start_follower() -> subprocess.Popen:
         with open(f"{store.directory}/logs/kv3.log", "ab") as log:
-            process = store.start_process(["prlimit", f"--data={1 << 30}", *follower["argv"]], stderr=log)
+            process = store.start_process([*FOLLOWER_WRAPPER, *follower["argv"]], stderr=log)
         follower["pid"] = process.pid
         return process
 

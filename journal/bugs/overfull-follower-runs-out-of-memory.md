@@ -1,0 +1,10 @@
+# An overfull follower exited while it caught up
+
+- **Found by:** one failure of the scenario `memory-overfull-follower-cannot-catch-up` on a busy machine. `GOMAXPROCS=64` repeats it.
+- **Symptom:** Under an `RLIMIT_DATA` of 1 GiB, the member exited with `out of memory` at 176 to 506 of its 506 MiB of nodes.
+- **Causes:** A build with cgo gives each thread 8 MiB of stack, and a busy member had 30 threads. The packages have no cgo. Also, the check for exhaustion
+  counted the empty slabs as used, although the reload of a checkpoint takes those and maps nothing.
+- **Wrong guess:** the heap's slack. The runtime's memory limit caps it.
+- **Fix:** Threads get 512 KiB, and empty slabs count as free. Of 6 starts, 5 failed before, 5 with only the second change, and none with both, at up to 900 MiB.
+- **Rejected:** Reserving the stacks of future threads would take half of that limit on 64 cores.
+- **Tests:** that scenario, whose follower now has `GOMAXPROCS=64`, and `TestEmptySlabsAreFreeUnderRlimit`.
