@@ -66,11 +66,23 @@ otherwise were not. Running fence again writes again; barrier only resumes the r
 		for index := 0; index < len(operations) && err == nil; index++ {
 			err = applyLifetime(&operations[index])
 		}
+		if err == nil && len(operations) == 0 {
+			err = checkUnusedLifetime(applyLifetime)
+		}
 		if err != nil {
 			return barrierCall{}, err
 		}
 		return flags.newFenceCall(arguments[0], rank, size, operations)
 	})
+}
+
+// checkUnusedLifetime validates --lease and --ttl for a rank without keys, which may share its flags with ranks that have some.
+func checkUnusedLifetime(applyLifetime func(*client.Operation) error) error {
+	txn := client.Txn{Operations: []client.Operation{client.PutOperation("KEY", nil)}}
+	if err := applyLifetime(&txn.Operations[0]); err != nil {
+		return err
+	}
+	return txn.Validate()
 }
 
 // barrierCall is the call of a command that waits at the barrier name. run also writes the command's output.

@@ -112,6 +112,8 @@ func TestFenceCommand(t *testing.T) {
 		return f.startProgram(2, append([]string{"rootcast", "fence", "job/b", "--rank", rank, "--size", "2"}, arguments...)...)
 	}
 	startRank("0", "job/0").requireExit(2, "has no VALUE")
+	startRank("0", "--lease", "malformed", "--timeout", "2s").requireExit(2, "--lease")
+	startRank("0", "--ttl", "0s", "--timeout", "2s").requireExit(2, "TTL")
 	startRank("0", "job/0", "early", "--timeout", "2s").requireExit(2, "missing ranks: 1", "writes were applied")
 	first := startRank("0", "job/0", "a")
 	second := startRank("1", "job/1", "b", "--session", filepath.Join(t.TempDir(), "session"))
