@@ -129,8 +129,8 @@ func (t *Table) endRound(context replicated.Context, open Round, kind wire.Barri
 	return Event{Name: open.name, Reply: reply}
 }
 
-// ExpireRounds drops the arrivals that are due, and appends the ends of rounds to events.
-func (t *Table) ExpireRounds(context replicated.Context, events []Event) []Event {
+// ExpireRounds drops the arrivals that are due, and appends the ends of rounds to events. It calls onAbandoned for a round that loses its last rank.
+func (t *Table) ExpireRounds(context replicated.Context, events []Event, onAbandoned func(name string)) []Event {
 	for {
 		key, _, ok := t.deadlines.Min()
 		if !ok || key.deadline > context.LogTime {
@@ -138,10 +138,14 @@ func (t *Table) ExpireRounds(context replicated.Context, events []Event) []Event
 		}
 		open, _ := t.findRound(key.name)
 		open.prepareWrite(t.generation)
+		hadRanks := open.arrivedCount > 0
 		if open.hasArrivalSets() && open.expireArrivalSets(context.LogTime) {
 			t.storeRound(open)
 		} else {
 			events = append(events, t.endRound(context, open, wire.BarrierTimedOut))
+		}
+		if hadRanks && open.arrivedCount == 0 {
+			onAbandoned(open.name)
 		}
 	}
 }

@@ -17,7 +17,7 @@ const expiryStepCount = 512
 func (m *Machine) applyEntry(elapsed time.Duration, batch []byte) {
 	previousTime := m.logTime
 	m.logTime += elapsed
-	m.pending.Barriers = m.barriers.ExpireRounds(m.getContext(), m.pending.Barriers)
+	m.pending.Barriers = m.barriers.ExpireRounds(m.getContext(), m.pending.Barriers, m.abandonGatheredValues)
 	isPaced := m.level >= LevelCapacity
 	if isPaced {
 		m.scaleCommitTable()

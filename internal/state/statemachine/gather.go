@@ -70,7 +70,7 @@ func (m *Machine) isGatherBarrier(name string) bool {
 	return m.level >= LevelCapacity && kv.IsGatherBarrier(name)
 }
 
-// abandonGatheredValues follows the withdrawal of a round's last rank.
+// abandonGatheredValues follows the withdrawal or the expiry of a round's last rank.
 func (m *Machine) abandonGatheredValues(name string) {
 	if m.isGatherBarrier(name) {
 		m.leases.LimitDeadlines(name+"/", m.logTime+abandonedValueTTL)

@@ -107,6 +107,17 @@ func TestValueLastsWhileItsRankWaits(t *testing.T) {
 	}
 }
 
+// The arrival of a call that times out expires at the call's deadline, which can precede its withdrawal.
+func TestValueIsAbandonedWhenLastArrivalExpires(t *testing.T) {
+	d := newGatherDriver(t)
+	d.putValue(0, 5, "zero")
+	d.arrive(0, 1, 5)
+	d.applyBatch(wire.MaxArrivalSetTTL, nil)
+	d.requireKeyCount(1)
+	d.applyBatch(abandonedValueTTL, nil)
+	d.requireKeyCount(0)
+}
+
 func TestGatheredPutNeedsItsKeyAndLevel(t *testing.T) {
 	d := newGatherDriver(t)
 	for _, key := range []string{"job/1/key", testGatherBarrier + "/", testGatherBarrier + "/000000000000000A"} {
