@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/bits"
 
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 )
 
@@ -51,6 +52,8 @@ func (t *Table) IsPartDecided(part *Attempt, recentIndex uint64) (isDecided bool
 
 // FindMergedReply returns the reply for attempt if a merged commit has applied it after recentIndex.
 // Its Version is that of the merged commit's last part, and it has no Results.
+//
+// The newest manifest with the body decides, even if it is another user's: that user can repeat the body in any number of manifests.
 func (t *Table) FindMergedReply(attempt *Attempt, recentIndex uint64) (wire.CommitReply, bool) {
 	if !attempt.ID.IsPart() || t.parts.countRecords() == 0 {
 		return wire.CommitReply{}, false
@@ -62,11 +65,12 @@ func (t *Table) FindMergedReply(attempt *Attempt, recentIndex uint64) (wire.Comm
 		if manifest.reply.LogIndex <= recentIndex {
 			break
 		}
-		if manifest.User != attempt.User && manifest.User != 0 && attempt.User != 0 {
-			continue
-		}
 		for partHash := range manifest.listPartHashes() {
-			if partHash == attempt.BodyHash {
+			switch {
+			case partHash != attempt.BodyHash:
+			case manifest.User != attempt.User && manifest.User != 0 && attempt.User != 0:
+				return wire.CommitReply{Result: kv.CodeOutcomeUnknown, Message: "another user has sent a commit with the same ID and body"}, true
+			default:
 				return wire.CommitReply{Version: manifest.reply.Version}, true
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"holloway.example/rootcast/internal/state/replicated"
 )
 
-// executeMergedCommit applies the parts of m.body. It skips a part that fails, or that a retry may have decided.
+// executeMergedCommit applies the parts of m.body. It skips a part that fails, that has range work, or that a retry may have decided.
 func (m *Machine) executeMergedCommit() wire.CommitReply {
 	user, group, merged := m.body.User, m.body.ID.GetGroup(), &m.body.Txn.Operations[0]
 	// The ranks arrive without a user, so the policy must pass them here.
@@ -33,6 +33,17 @@ func (m *Machine) executeMergedCommit() wire.CommitReply {
 	return wire.CommitReply{Version: m.version, Results: result.Pack()}
 }
 
+// hasRangeWork reports whether a few bytes of request may name many keys. Each commit gets some of that work
+// without pacing, and a broker's window counts a merged commit by its bytes, so such a part must be a commit of its own.
+func hasRangeWork(request *kv.Txn) bool {
+	for index := range request.Operations {
+		if kind := request.Operations[index].Kind; kind.IsTransfer() || kind == kv.OperationDeleteRange {
+			return true
+		}
+	}
+	return len(request.Conditions) > 0
+}
+
 // executePart reports whether it applied body.
 func (m *Machine) executePart(user uint32, group uint64, body []byte, bodyHash uint64) bool {
 	part := &m.part
@@ -40,7 +51,7 @@ func (m *Machine) executePart(user uint32, group uint64, body []byte, bodyHash u
 		part.RecentIndex < m.commits.GetHorizon() || part.RecentIndex >= m.index {
 		return false
 	}
-	if m.commits.IsPartDecided(&dedup.Attempt{ID: part.ID, User: user, BodyHash: bodyHash}, part.RecentIndex) {
+	if hasRangeWork(&part.Txn) || m.commits.IsPartDecided(&dedup.Attempt{ID: part.ID, User: user, BodyHash: bodyHash}, part.RecentIndex) {
 		return false
 	}
 	return m.executeTxn(user, &part.Txn, body).Result == kv.CodeOK

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -179,4 +180,23 @@ func (d *driver) requireResumption(t *testing.T, call wire.Resumption, expectedR
 // completeRound passes the barrier "b" of size 1 with ticket.
 func (d *driver) completeRound(ticket uint64) {
 	d.sendArrivalSet("b", 1, wire.ArrivalSet{ID: 1, TTL: wire.MaxArrivalSetTTL, Callers: wire.AppendCallers(nil, 0, ticket)})
+}
+
+// A user can repeat one part a million times, so a lookup that continued past its manifests would stall the store.
+func TestRetryOfAnotherUsersPartEndsAtFirstManifest(t *testing.T) {
+	d := newDriverAtLevel(LevelCapacity)
+	d.changePolicy(buildGrant(7), buildGrant(8))
+	part := d.buildPart(buildAdd("a/sum", 1))
+	requireSkipped(t, d.commitParts(7, part))
+	requireEqual(t, "result for another user", d.commitBody(binary.AppendUvarint(slices.Clone(part), 8)).Result, kv.CodeOutcomeUnknown)
+	requireEqual(t, "result for the same user", d.commitBody(binary.AppendUvarint(slices.Clone(part), 7)).Result, kv.CodeOK)
+	requireEqual(t, "sum", d.readValue("a/sum"), "1")
+}
+
+func TestPartsWithRangeWorkAreNotMerged(t *testing.T) {
+	d := newDriverAtLevel(LevelCapacity)
+	move, deletion := d.buildPart(buildMove("a/x/", "a/y/", 1)), d.buildPart(kv.Operation{Kind: kv.OperationDeleteRange, Key: "a/0", Value: []byte("a/1")})
+	requireSkipped(t, d.commitParts(0, d.buildPart(buildPut("a/x/0", "")), move, deletion), 1, 2)
+	requireEqual(t, "result of the move alone", d.commitBody(move).Result, kv.CodeOK)
+	requireEqual(t, "keys", listKeys(d.State().Tree), []string{"a/y/0"})
 }
