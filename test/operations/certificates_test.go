@@ -130,13 +130,17 @@ func TestCertificateRolesAreEnforced(t *testing.T) {
 	requireContains(t, testcluster.RunCommand(t, 2, argv...), `belong to member "kv2", not to member "kv1"`)
 
 	d.stopNodes(relay)
+	cluster, err := config.Load(d.ClusterFile)
+	requireNoError(t, err)
+	parents := cluster.ListParents(&cluster.Brokers[0])
+	first, second, third := parents[0].Name, parents[1].Name, parents[2].Name
 	relay.Argv = append(relay.Argv,
-		"--peer-address", "kv1="+d.startTLSServer(d.issueUnsavedCredentials("kv1", event.RoleBroker)),
-		"--peer-address", "kv2="+d.startTLSServer(d.loadCredentials("kv3")))
+		"--peer-address", first+"="+d.startTLSServer(d.issueUnsavedCredentials(first, event.RoleBroker)),
+		"--peer-address", second+"="+d.startTLSServer(d.loadCredentials(third)))
 	d.StartNodes(relay)
-	d.waitForLog(relay, `the certificate of \"kv1\" has role \"broker\"`, 1)
-	d.waitForLog(relay, "certificate is valid for kv3, not kv2", 1)
-	d.waitForParent(relay, d.Members[2])
+	d.waitForLog(relay, `the certificate of \"`+first+`\" has role \"broker\"`, 1)
+	d.waitForLog(relay, "certificate is valid for "+third+", not "+second, 1)
+	d.waitForParent(relay, &devcluster.Node{Name: third})
 }
 
 func TestAuthorityRotatesUnderLoad(t *testing.T) {
