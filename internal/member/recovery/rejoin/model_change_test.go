@@ -189,16 +189,19 @@ func (m *model) listChangeSteps(steps []step, index uint8) []step {
 		return steps
 	}
 	voters, learners := m.getMembership(disk.applied)
+	minVoterCount := 2 // A single voter is outside the fault model.
+	if m.demotesVoters && m.defect != demotesFirst {
+		minVoterCount = 3
+	}
 	for other := range m.memberCount {
-		// A single voter is outside the fault model.
-		if other != index && (learners&(1<<other) != 0 && m.isRecovered(other) || voters&(1<<other) != 0 && bits.OnesCount8(voters) > 2) {
+		if other != index && (learners&(1<<other) != 0 && m.isRecovered(other) || voters&(1<<other) != 0 && bits.OnesCount8(voters) > minVoterCount) {
 			steps = append(steps, step{action: actionChange, member: index, argument: other})
 		}
 	}
 	return steps
 }
 
-// proposeChange has the leader append the promotion of a learner, or the removal of a voter.
+// proposeChange has the leader append the promotion of a learner, or the removal or demotion of a voter.
 func (m *model) proposeChange(index, subject uint8) {
 	m.budget.changes--
 	disk, entry := &m.members[index].disk, m.entryCount
@@ -207,6 +210,9 @@ func (m *model) proposeChange(index, subject uint8) {
 	m.entries[entry] = modelEntry{
 		store: disk.store, parent: disk.lastEntry, position: packedPosition{disk.term, disk.last.index + 1},
 		isElected: true, isChange: true, voters: voters ^ 1<<subject, learners: learners &^ (1 << subject),
+	}
+	if m.demotesVoters {
+		m.entries[entry].learners = learners ^ 1<<subject
 	}
 	m.deliverAnnouncement(index, announcement{epoch: m.entries[disk.lastEntry].commitEpoch})
 	m.recordLeader(index, entry)
@@ -226,15 +232,17 @@ func (m *model) spreadMembership() {
 	}
 }
 
-// hasUndamagedMajorities reports whether every membership that may still be in use has an undamaged majority.
-func (m *model) hasUndamagedMajorities() bool {
+// hasUndamagedMajorities reports whether every membership that may still be in use has an undamaged majority, and all its voters in connected.
+func (m *model) hasUndamagedMajorities(connected uint8) bool {
 	newestKnown := uint8(noEntry)
 	for index := range m.memberCount {
-		newestKnown = max(newestKnown, m.members[index].known)
+		if connected&(1<<index) != 0 {
+			newestKnown = max(newestKnown, m.members[index].known)
+		}
 	}
 	for change := newestKnown; change < m.entryCount; change++ {
-		if (change == newestKnown || m.entries[change].isChange) &&
-			!m.hasMajority(change, func(voter *modelMember) bool { return voter.disk.store != 0 && !voter.disk.isDamaged }) {
+		if voters, _ := m.getMembership(change); (change == newestKnown || m.entries[change].isChange) && (voters&^connected != 0 ||
+			!m.hasMajority(change, func(voter *modelMember) bool { return voter.disk.store != 0 && !voter.disk.isDamaged })) {
 			return false
 		}
 	}

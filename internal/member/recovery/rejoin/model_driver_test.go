@@ -29,6 +29,7 @@ const (
 	lowersFloorToZero            // the member's own removal cancels its floor
 	lowersFloorTooFar            // the floor ends two entries before the member's own removal
 	trustsDeposedLeader          // the member's own removal lowers its floor in an append of an earlier term too
+	demotesFirst                 // a voter is demoted before the spare is promoted, which leaves two voters
 )
 
 // scenario bounds a search.
@@ -36,7 +37,9 @@ type scenario struct {
 	memberCount uint8
 	// learnerCount of the members start as learners. It needs a budget of changes.
 	learnerCount uint8
-	bounds       budget
+	// demotesVoters makes a voter that leaves a learner, as when a spare replaces it. That never leaves fewer than three voters.
+	demotesVoters bool
+	bounds        budget
 	// extraBadCount is the number of disks, beyond one, that may be bad at once. Unless it is 0, all are emptied,
 	// except that with allowsRollback one may be rolled back.
 	extraBadCount  int
@@ -62,6 +65,9 @@ func (s *scenario) String() string {
 		if counts[index] > 0 {
 			name += fmt.Sprintf(",%s=%d", label, counts[index])
 		}
+	}
+	if s.demotesVoters {
+		name += ",demotions"
 	}
 	if s.allowsRollback {
 		name += ",rollback"

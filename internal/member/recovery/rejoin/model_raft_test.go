@@ -127,7 +127,8 @@ func (m *model) checkSafety() {
 // mustServe reports whether the members in connected, a bit set, are promised to serve on their own.
 func (m *model) mustServe(connected uint8) bool {
 	if m.bounds.changes > 0 {
-		return connected == 1<<m.memberCount-1 && m.hasUndamagedMajorities()
+		// The purpose of a spare is that no recovery awaits the demoted voter.
+		return (connected == 1<<m.memberCount-1 || m.demotesVoters) && m.hasUndamagedMajorities(connected)
 	}
 	var connectedCount, undamagedCount, recoveredCount, logCount int
 	for index := range m.memberCount {

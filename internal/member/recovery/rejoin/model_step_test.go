@@ -25,7 +25,7 @@ const (
 	actionRollBackWitness // the witness survives
 	actionWipe
 	actionForce  // argument: the members polled first, a bit set
-	actionChange // argument: the learner to promote, or the voter to remove
+	actionChange // argument: the learner to promote, or the voter to demote or remove
 	actionApply  // argument: a committed change in the member's log
 	actionRestore
 	actionBootstrap
@@ -36,7 +36,7 @@ var actionNames = [...]string{
 	"polls", "polls, with a crash between two writes,", "forgets its answers", "sends a delayed request to", "gets a delayed answer from",
 	"receives delayed message", "campaigns", "gets the vote request of entry", "appends from the leader of entry",
 	"reboots", "and all others reboot", "restarts", "is backed up", "reboots with its backup", "restarts with its backup", "restarts empty",
-	"runs force-recover after polling", "proposes to promote or remove", "applies change", "and all others are restored", "is bootstrapped again",
+	"runs force-recover after polling", "proposes to promote, demote or remove", "applies change", "and all others are restored", "is bootstrapped again",
 	"gets the current cluster file",
 }
 

@@ -51,6 +51,11 @@ var largeScenarios = []scenario{
 	{memberCount: 4, learnerCount: 1, bounds: budget{changes: 1, diskLosses: 1, elections: 1}, pollsAtomically: true},
 	{memberCount: 4, learnerCount: 1, bounds: budget{changes: 1, powerLosses: 1}, pollsAtomically: true},
 	{memberCount: 4, bounds: budget{changes: 2, diskLosses: 1, elections: 1}, pollsAtomically: true},
+	{memberCount: 4, learnerCount: 1, demotesVoters: true, bounds: budget{changes: 2, diskLosses: 1}, pollsAtomically: true},
+	{memberCount: 4, learnerCount: 1, demotesVoters: true, bounds: budget{changes: 2, reboots: 1}, pollsAtomically: true},
+	{memberCount: 4, learnerCount: 1, demotesVoters: true, bounds: budget{changes: 2, elections: 1}, pollsAtomically: true},
+	{memberCount: 4, learnerCount: 1, demotesVoters: true, bounds: budget{changes: 3, diskLosses: 1, backups: 1}, pollsAtomically: true},
+	{memberCount: 4, demotesVoters: true, bounds: budget{changes: 1, diskLosses: 1, elections: 1}, pollsAtomically: true},
 	{memberCount: 3, bounds: budget{changes: 1, diskLosses: 1, elections: 2}, pollsAtomically: true, mustLowerFloor: true},
 	{memberCount: 3, bounds: budget{changes: 1, elections: 1, forces: 1}, pollsAtomically: true, mustLowerFloor: true},
 }
@@ -91,6 +96,8 @@ func TestModelRandomly(t *testing.T) {
 		{memberCount: 4, learnerCount: 2, bounds: changing},
 		{memberCount: 5, learnerCount: 2, bounds: changing},
 		{memberCount: 5, learnerCount: 1, bounds: changing, extraBadCount: 1},
+		{memberCount: 4, learnerCount: 1, demotesVoters: true, bounds: changing},
+		{memberCount: 5, learnerCount: 2, demotesVoters: true, bounds: changing},
 	} {
 		t.Run(bounded.String(), func(t *testing.T) {
 			s := &search{scenario: &bounded}
@@ -125,6 +132,7 @@ func TestModelDetectsDefects(t *testing.T) {
 		},
 		"acknowledging the own removal": {memberCount: 3, bounds: removal, pollsAtomically: true, defect: acknowledgesRemoval},
 		"zero floor at the own removal": {memberCount: 3, bounds: removal, pollsAtomically: true, defect: lowersFloorToZero},
+		"demoting before the promotion": {memberCount: 3, demotesVoters: true, bounds: removal, pollsAtomically: true, defect: demotesFirst},
 		"two voters without their learner": {
 			memberCount: 3, learnerCount: 1, bounds: budget{changes: 2, diskLosses: 1}, pollsAtomically: true, defect: ignoresLearners,
 		},
