@@ -73,7 +73,7 @@ linters:
               desc: a package may import only the layers below it
         data:
           list-mode: lax
-          files: ["**/internal/{platform/slab,model/tree,model/wire,model/admin,member/storage,member/recovery/rejoin,node/credentials,client/retry}/*.go", "!$test"]
+          files: ["**/internal/{platform/slab,model/tree,model/wire,model/admin,member/storage,member/recovery/rejoin,node/credentials,node/rosterfile,client/retry}/*.go", "!$test"]
           deny: *module
           allow:
             - holloway.example/rootcast/internal/model/tree/valuehash
@@ -187,6 +187,7 @@ linters:
           files: ["**/internal/client/adminclient/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/node/rosterfile
             - holloway.example/rootcast/internal/model/admin$
             - holloway.example/rootcast/internal/member/backup
             - holloway.example/rootcast/internal/node/config
@@ -233,6 +234,7 @@ linters:
           files: ["**/internal/node/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/node/rosterfile
             - holloway.example/rootcast/internal/platform/poll
             - holloway.example/rootcast/internal/platform/budget
             - holloway.example/rootcast/internal/broker

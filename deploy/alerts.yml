@@ -21,6 +21,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The leader {{ $labels.instance }} lacks a member. Run "rootcast status" to see which.
+      - alert: RootcastSparePromoted
+        expr: max(increase(rootcast_member_spare_promotions_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A spare has become a voter. Run "rootcast status" to see which member it replaced.
       - alert: RootcastFrequentElections
         expr: sum(increase(rootcast_member_elections_total[15m])) > 3
         labels: {severity: warning}

@@ -29,6 +29,12 @@ const leafPendingBytes = event.MaxFrameBytes + 4<<20
 type Config struct {
 	// Parents lists the parent and its fallbacks, in order of preference.
 	Parents []event.Endpoint
+	// Name spreads the brokers over the members that Parents lacks. DialAddresses overrides, by name, the addresses that the store reports.
+	Name          string
+	DialAddresses map[string]string
+	// Roster, which may be nil, is what an earlier process learned. OnRoster, if set, is called on the loop with each later one.
+	Roster   *wire.Roster
+	OnRoster func(*wire.Roster)
 	// StoreGeneration is that of the cluster file. The broker adopts no lower one.
 	StoreGeneration uint64
 	Server          server.Options
@@ -100,8 +106,9 @@ func New(loop event.Loop, config Config) *Broker {
 	config.Server.Memory, config.Server.Random = b.memory, config.Random
 	parts := &b.backend
 	b.server = server.New(loop, parts, config.Server)
+	b.server.SetRoster(config.Roster)
 	b.upstream = upstream.New(loop, config.buildUpstreamConfig(), b.server.Head, b.server.Background, upstream.Callbacks{
-		AdoptParent: b.adoptParent, ApplyAnnouncement: b.applyAnnouncement,
+		AdoptParent: b.adoptParent, AdoptRoster: b.adoptRoster, ApplyAnnouncement: b.applyAnnouncement,
 		SetCommitsPaused: parts.window.SetPaused, AnswerSurvey: b.server.AnswerSurvey,
 	})
 	parts.Entries = fetch.NewEntries(loop, b.server.Head, b.upstream, &b.counters)
@@ -150,6 +157,13 @@ func (b *Broker) adoptParent(welcome *wire.Welcome, policy *kv.Policy, isFaster 
 	b.server.SetStore(welcome.Store, b.backend.OpenSnapshot(welcome.Head.Root), welcome.Head.LogIndex)
 	if previousStore == 0 && b.config.OnReady != nil {
 		b.config.OnReady()
+	}
+}
+
+func (b *Broker) adoptRoster(roster *wire.Roster) {
+	b.server.SetRoster(roster)
+	if b.config.OnRoster != nil {
+		b.config.OnRoster(roster)
 	}
 }
 

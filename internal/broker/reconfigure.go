@@ -27,6 +27,7 @@ func (c *Config) resolveDefaults() {
 func (c *Config) buildUpstreamConfig() upstream.Config {
 	return upstream.Config{
 		Parents: c.Parents, Role: c.Role, MemberChildCount: c.MemberChildCount, AnnounceDelay: c.AnnounceDelay, LinkDelay: c.LinkDelay,
+		Name: c.Name, DialAddresses: c.DialAddresses, Roster: c.Roster,
 		StoreGeneration: c.StoreGeneration, FilterAnnouncements: c.FilterAnnouncements, Random: c.Random, Logger: c.Server.Logger,
 	}
 }

@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"holloway.example/rootcast/internal/client/adminclient"
 	"holloway.example/rootcast/internal/node/config"
 	"holloway.example/rootcast/internal/node/credentials"
 )
@@ -57,21 +60,46 @@ is replaced only if it is named.`,
 	return command
 }
 
+// denyTimeout outlasts an election.
+const denyTimeout = 10 * time.Second
+
 func newCertDenyCommand() *cobra.Command {
 	var clusterFile string
 	command := &cobra.Command{
 		Use:   "deny NAME...",
-		Short: "Deny all certificates that were issued for a node, a scheduler or the administrator",
-		Long: `Append a denial to the cluster file. A node that loads the file refuses all
-certificates issued for NAME so far, and closes their connections. A later
-"cert issue NAME" makes one that is accepted.`,
-		Example: "  rootcast cert deny compute0042",
-		Args:    requireArguments(1, math.MaxInt),
-		RunE: func(command *cobra.Command, names []string) error {
+		Short: "Deny all certificates that were issued for nodes, a scheduler or the administrator",
+		Long: `Deny all certificates issued for each NAME so far, which may be a range such as node[001-128].
+The command appends the denials to the cluster file, and adds them to the store, which needs
+credentials/ca.key. Every node learns them from there, and closes the denied connections.
+
+Without a majority, or below feature level 7, it only changes the file, and says so.
+A denial cannot be withdrawn. A later "cert issue NAME" makes a certificate that is accepted.`,
+		Example: `  rootcast cert deny compute0042
+  rootcast cert deny 'compute[0001-0128]'`,
+		Args: requireArguments(1, math.MaxInt),
+		RunE: func(command *cobra.Command, patterns []string) error {
+			var names []string
+			for _, pattern := range patterns {
+				expanded, err := config.ExpandHostList(pattern)
+				if err != nil {
+					return fmt.Errorf("NAME %q: %w", pattern, err)
+				}
+				names = append(names, expanded...)
+			}
+			if names = slices.Compact(slices.Sorted(slices.Values(names))); len(names) == 0 {
+				return newUsageError(command, "NAME is empty")
+			}
 			if err := config.DenyCertificates(clusterFile, config.CredentialsDirectory(clusterFile), names); err != nil {
 				return err
 			}
-			return printSuccessMessage(command, "Updated %s. The denial applies once you copy it to the nodes and reload them.", clusterFile)
+			ctx, cancel := context.WithTimeout(command.Context(), denyTimeout)
+			defer cancel()
+			// A denial must be possible without a majority, so this failure is no error.
+			if err := adminclient.DenyInStore(ctx, clusterFile, names, func(string) {}); err != nil {
+				command.PrintErrf("Warning: the store has not confirmed the denial: %v\n", err)
+				return printSuccessMessage(command, "Updated only %s. The denial applies once you copy it to the nodes and reload them.", clusterFile)
+			}
+			return printSuccessMessage(command, "Updated %s and the store (names: %d). The nodes learn the denial from the store.", clusterFile, len(names))
 		},
 	}
 	addClusterFlag(command, &clusterFile)

@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/node/credentials"
 )
 
 // addMemberTimeout covers the transfer of a large store.
@@ -18,49 +21,157 @@ const addMemberTimeout = 30 * time.Minute
 
 func newMemberAddCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "add NAME",
-		Short: "Add a member to the commit group",
-		Long: `Add the member that the cluster file lists as NAME. Start it, before or during this command,
-with "member run" and an empty data directory.
+		Use:   "add NAME[=HOST:PORT]",
+		Short: "Add a voter, a spare or a learner to the commit group",
+		Long: `Add a member. With an address, the command first lists it in the cluster file and issues its
+credentials. Copy both to that machine, and start it with an empty data directory.
 
-It joins as a learner, and becomes a voter once it has caught up, unless the cluster file
-makes it a learner. The command waits for that, and is safe to interrupt and to repeat.`,
-		Example: "  rootcast member add kv4",
-		Args:    requireArguments(1, 1),
+It joins as a learner, and becomes a voter once it has caught up, unless a flag or the cluster
+file makes it a spare or a learner. The command waits for that, and is safe to interrupt and
+to repeat. The other nodes learn of the member from the store.`,
+		Example: `  rootcast member add kv4=10.0.0.4:7400
+  rootcast member add kv4=10.0.0.4:7400 --spare`,
+		Args: requireArguments(1, 1),
 	}
+	isSpare := command.Flags().Bool("spare", false, "do not vote until the leader promotes the member in place of a voter that has failed for a minute")
+	isLearner := command.Flags().Bool("learner", false, "never vote")
+	command.MarkFlagsMutuallyExclusive("spare", "learner")
 	configureAdminCommand(command, addMemberTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
-		name := arguments[0]
-		result, err := admin.AddMember(ctx, name, newWaitReporter(command))
+		cluster, err := config.Load(getClusterFile(command))
 		if err != nil {
 			return err
 		}
-		return printChange(command, result, "Added member "+name+".", name+" is already a member.")
+		added, _, err := resolveMember(cluster, arguments[0])
+		if *isSpare || *isLearner {
+			added.IsLearner, added.IsSpare = true, *isSpare
+		}
+		if err == nil && added.IsSpare {
+			_, err = admin.ListMemberNames(ctx)
+		}
+		if err == nil && arguments[0] != added.Name {
+			err = prepareMember(command, cluster, added)
+		}
+		if err != nil {
+			return err
+		}
+		result, err := admin.AddMember(ctx, added, newWaitReporter(command))
+		if err != nil {
+			return err
+		}
+		recordRoles(command, result, added.Name, "")
+		return printChange(command, result, "Added member "+added.Name+".", added.Name+" is already a member.")
 	})
 	return command
+}
+
+func newMemberReplaceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "replace OLD NEW[=HOST:PORT]",
+		Short: "Replace a member, running or not, by a new machine or a spare",
+		Long: `Give NEW the role of OLD, remove OLD, and deny its certificates. With an address, the command
+first lists NEW in the cluster file and issues its credentials. Copy both to that machine, and
+start it with an empty data directory. No other node needs a file or a restart.
+
+The command waits until NEW has caught up, and is safe to interrupt and to repeat.
+It deletes OLD from the cluster file and the credentials directory.`,
+		Example: `  rootcast member replace kv1 kv4=10.0.0.4:7400
+  rootcast member replace kv1 kv4    # kv4 is a spare`,
+		Args: requireArguments(2, 2),
+	}
+	configureAdminCommand(command, addMemberTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
+		oldName := arguments[0]
+		successor, err := prepareReplacement(ctx, command, admin, oldName, arguments[1])
+		if err != nil {
+			return err
+		}
+		result, err := admin.ReplaceMember(ctx, oldName, successor, newWaitReporter(command))
+		if err != nil {
+			return err
+		}
+		if err := denyRemovedMember(ctx, command, oldName); err != nil {
+			return err
+		}
+		recordRoles(command, result, successor.Name, oldName)
+		return printChange(command, result, fmt.Sprintf("Replaced member %s by %s. Stop %[1]s if it is running.", oldName, successor.Name),
+			fmt.Sprintf("%s has already replaced %s.", successor.Name, oldName))
+	})
+	return command
+}
+
+// prepareReplacement changes no file unless the store can start or continue the replacement. It returns the successor.
+func prepareReplacement(ctx context.Context, command *cobra.Command, admin *adminclient.Client, oldName, argument string) (config.Member, error) {
+	cluster, err := config.Load(getClusterFile(command))
+	if err != nil {
+		return config.Member{}, err
+	}
+	if name, _, _ := strings.Cut(argument, "="); name == oldName {
+		return config.Member{}, fmt.Errorf(`OLD and NEW are both %q: choose another name, or run "rootcast member remove %[1]s --deny" and then "rootcast member add"`, name)
+	}
+	successor, isListed, err := resolveMember(cluster, argument)
+	if err != nil {
+		return successor, err
+	}
+	memberNames, err := checkDenialSupport(ctx, command, admin)
+	if err != nil {
+		return successor, err
+	}
+	old, err := cluster.FindMember(oldName)
+	if !slices.Contains(memberNames, oldName) && (!slices.Contains(memberNames, successor.Name) || err != nil && !cluster.HasDenial(oldName)) {
+		return successor, fmt.Errorf(`%q is not a member: see "rootcast status", or use "rootcast member add"`, oldName)
+	}
+	if err == nil && !isListed {
+		successor.IsLearner, successor.IsSpare = old.IsLearner, old.IsSpare
+	}
+	if argument == successor.Name {
+		return successor, nil
+	}
+	return successor, prepareMember(command, cluster, successor)
+}
+
+// checkDenialSupport precedes a removal that denyRemovedMember is to follow.
+func checkDenialSupport(ctx context.Context, command *cobra.Command, admin *adminclient.Client) (memberNames []string, err error) {
+	if _, err := credentials.LoadAuthority(config.CredentialsDirectory(getClusterFile(command))); err != nil {
+		return nil, fmt.Errorf("denying a certificate needs the authority's key: %w", err)
+	}
+	return admin.ListMemberNames(ctx)
 }
 
 func newMemberRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Remove a member from the commit group",
-		Long: `Remove a voter or a learner, running or not. A leader first hands over leadership.
+		Long: `Remove a voter, a spare or a learner, running or not. A leader first hands over leadership.
 The change is refused unless a majority of the remaining voters is reachable and caught up.
 
 Stop the member afterwards. Its data directory can never be used again.
 The command is safe to interrupt and to repeat.`,
-		Example: "  rootcast member remove kv3",
+		Example: "  rootcast member remove kv3 --deny",
 		Args:    requireArguments(1, 1),
 	}
+	shouldDeny := command.Flags().Bool("deny", false, "also deny its certificates, and delete it from the cluster file and the credentials directory")
 	configureAdminCommand(command, defaultAdminTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
 		name := arguments[0]
 		if name == "" {
 			return errors.New("NAME is empty: expected a member's name")
 		}
+		if *shouldDeny {
+			if _, err := checkDenialSupport(ctx, command, admin); err != nil {
+				return err
+			}
+		}
 		result, err := admin.RemoveMember(ctx, name, newWaitReporter(command))
 		if err != nil {
 			return err
 		}
-		return printChange(command, result, "Removed member "+name+".", fmt.Sprintf("%q is not a member, so nothing changed.", name))
+		unchangedMessage := fmt.Sprintf("%q is not a member, so nothing changed.", name)
+		if *shouldDeny {
+			if err := denyRemovedMember(ctx, command, name); err != nil {
+				return err
+			}
+			recordRoles(command, result, "", name)
+			unchangedMessage = fmt.Sprintf("%q is not a member, and its certificates are denied.", name)
+		}
+		return printChange(command, result, "Removed member "+name+".", unchangedMessage)
 	})
 	return command
 }
@@ -96,6 +207,10 @@ func printChange(command *cobra.Command, result adminclient.ChangeResult, change
 	if result.HasChanged {
 		message = changedMessage
 	}
-	return printSuccessMessage(command, "%s\nLeader: %s. Voters: %s. Learners: %s.", message, result.Leader,
-		strings.Join(result.Voters, ", "), cmp.Or(strings.Join(result.Learners, ", "), "none"))
+	learners := slices.DeleteFunc(slices.Clone(result.Learners), func(name string) bool { return slices.Contains(result.Spares, name) })
+	message += fmt.Sprintf("\nLeader: %s. Voters: %s. Learners: %s.", result.Leader, strings.Join(result.Voters, ", "), cmp.Or(strings.Join(learners, ", "), "none"))
+	if len(result.Spares) > 0 {
+		message += " Spares: " + strings.Join(result.Spares, ", ") + "."
+	}
+	return printSuccessMessage(command, "%s", message)
 }

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +29,7 @@ const (
 func newMemberCommand() *cobra.Command {
 	return newParentCommand("member", "Run and manage members of the commit group",
 		newMemberBootstrapCommand(), newMemberRunCommand(),
-		newMemberAddCommand(), newMemberRemoveCommand(), newTransferLeaderCommand(), newForceRecoverCommand())
+		newMemberAddCommand(), newMemberReplaceCommand(), newMemberRemoveCommand(), newTransferLeaderCommand(), newForceRecoverCommand())
 }
 
 func newMemberBootstrapCommand() *cobra.Command {
@@ -69,6 +70,7 @@ cluster file and its credentials.`,
 	addMemberFlags(command, &options)
 	command.Flags().Var(newDecimalFlag(&options.CheckpointBytes, 0), "checkpoint-bytes",
 		"least log size in `BYTES` that triggers a checkpoint (for tests)")
+	command.Flags().DurationVar(&options.SpareDelay, "spare-delay", node.DefaultSpareDelay, "`TIME` for which a voter must fail before this member, as the leader, promotes a spare")
 	memoryLimit := command.Flags().String("memory-limit", "",
 		"`SIZE` of the memory that the member may use, such as 48GiB (default its rlimit, or its share of its cgroup or of the RAM)")
 	configureNodeCommand(command, &options.Options, func(ctx context.Context) (err error) {
@@ -76,6 +78,9 @@ cluster file and its credentials.`,
 			if options.MemoryLimitBytes, err = config.ParseQuota(*memoryLimit); err != nil || options.MemoryLimitBytes < node.MinMemoryLimitBytes {
 				return fmt.Errorf("--memory-limit is %q: expected a size of at least %d MiB, such as 48GiB", *memoryLimit, node.MinMemoryLimitBytes>>20)
 			}
+		}
+		if options.SpareDelay < time.Second {
+			return fmt.Errorf("--spare-delay is %s: expected at least 1s", options.SpareDelay)
 		}
 		if options.CheckpointBytes < 0 {
 			return fmt.Errorf("--checkpoint-bytes is %d: expected a positive size", options.CheckpointBytes)
@@ -91,7 +96,8 @@ func newBrokerCommand() *cobra.Command {
 		Use:   "broker",
 		Short: "Run a broker",
 		Long: `Run a broker in the foreground. It serves local processes on a Unix socket and,
-if the cluster file makes it a relay, other brokers over TCP. It keeps no durable state.
+if the cluster file makes it a relay, other brokers over TCP. It saves only the members
+and the denied certificates that it learns from the store.
 On SIGHUP it reloads the cluster file and its credentials.`,
 		Example: `  rootcast broker
   rootcast broker --name compute0001 --socket /tmp/broker.sock --link-delay 200ms+50ms`,
@@ -99,6 +105,7 @@ On SIGHUP it reloads the cluster file and its credentials.`,
 	}
 	addIdentityFlags(command, &options.Options)
 	command.Flags().StringVar(&options.SocketPath, "socket", defaultSocketPath, "`PATH` of the Unix socket for local clients")
+	command.Flags().StringVar(&options.StateDirectory, "state-dir", "", "`DIR` for the members and denials that the broker learns (default the directory of --socket)")
 	command.Flags().StringVar(&options.Gateway.SocketPath, "resp-socket", "", "`PATH` of the Unix socket for Redis clients (default: --socket, ending in .resp.sock)")
 	command.Flags().DurationVar(&options.Gateway.Timeout, "resp-timeout", resp.DefaultTimeout, "`TIME` for which a Redis command waits and retries")
 	addDelayFlags(command, &options.Broker.AnnounceDelay, &options.Broker.LinkDelay)

@@ -187,6 +187,8 @@ func formatMembership(status kv.MemberStatus) string {
 	address := cmp.Or(status.Address, "-")
 	if status.IsVoter {
 		return "\tyes\t" + address
+	} else if status.IsSpare {
+		return "\tspare\t" + address
 	}
 	return "\tno\t" + address
 }

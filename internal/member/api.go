@@ -23,8 +23,11 @@ type (
 	LeaderChangeReason = base.LeaderChangeReason
 )
 
-// DefaultTickInterval is the default of ReplicaConfig.TickInterval.
-const DefaultTickInterval = base.DefaultTickInterval
+// Defaults of ReplicaConfig.
+const (
+	DefaultTickInterval = base.DefaultTickInterval
+	DefaultSpareDelay   = base.DefaultSpareDelay
+)
 
 // SetFetchAnswerer sets how the member answers its peers' ForwardFetch. It must be called before Start.
 func (r *Replica) SetFetchAnswerer(answer pinshare.AnswerFunc) { r.pins.Answer = answer }
@@ -110,7 +113,9 @@ type Stats struct {
 	// MemoryLimit is this member's own.
 	MemoryLimit                   kv.MemoryLimit
 	PeerCount, ConnectedPeerCount int
-	raftnode.Stats                // zero while Raft is stopped
+	// SpareCount and ConnectedSpareCount include this member.
+	SpareCount, ConnectedSpareCount int
+	raftnode.Stats                  // zero while Raft is stopped
 }
 
 // GetStats runs on the Replica's loop.
@@ -123,9 +128,14 @@ func (r *Replica) GetStats() Stats {
 		PeerCount: len(r.network.Peers), StageDurations: r.env.Counters.StageDurations, LeaderChanges: r.env.Counters.LeaderChanges,
 	}
 	for _, peer := range r.network.Peers {
-		// A paused peer's connection stays open, and only the pings on Control time out.
-		if peer.IsConnected() && !peer.Control.HasFailed {
+		if peer.IsReachable() {
 			stats.ConnectedPeerCount++
+		}
+	}
+	for _, raftID := range r.network.Known.ListSpares() {
+		stats.SpareCount++
+		if peer := r.network.FindID(raftID); peer == nil || peer.IsReachable() {
+			stats.ConnectedSpareCount++
 		}
 	}
 	if r.supervisor.Node != nil {

@@ -32,7 +32,7 @@ type streamRecorder struct {
 func (s *streamRecorder) HandleFrame(frame []byte) {
 	if frame[0] == admin.FrameData {
 		s.data, s.dataFrameCount = append(s.data, frame[1:]...), s.dataFrameCount+1
-	} else {
+	} else if frame[0] != admin.FrameRosterStamp {
 		s.cluster.requireNoError(new(wire.Codec).Parse(frame, &s.reply))
 	}
 }
@@ -43,7 +43,7 @@ func openAdminStream(m *testMember, request admin.Request) *streamRecorder {
 
 func connectAdmin(m *testMember) *streamRecorder {
 	s := &streamRecorder{cluster: m.cluster, reply: *wire.NewError(errNoResult)}
-	s.loop = m.cluster.world.NewProcess(event.Peer{Role: event.RoleAdmin, Name: "operator"}).NewLoop()
+	s.loop = m.cluster.world.NewProcess(event.Peer{Role: event.RoleAdmin, Name: m.cluster.adminName}).NewLoop()
 	s.loop.Post(func() {
 		s.conn = s.loop.Dial(event.Endpoint{Name: m.name, Address: m.name, Service: event.ServiceAdmin}, s)
 	})

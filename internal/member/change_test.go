@@ -39,8 +39,8 @@ func completeChange(c *testCluster, request admin.Request) error {
 	return cmp.Or(err, fmt.Errorf("request %q %+v is waiting for %s", request.Kind(), request, progress.Waiting))
 }
 
-// startSpare starts a machine with an empty disk.
-func (c *testCluster) startSpare(name string) *testMember {
+// startEmptyMember starts a machine with an empty disk.
+func (c *testCluster) startEmptyMember(name string) *testMember {
 	m := &testMember{cluster: c, name: name, disk: vfs.NewCrashableMem(), witness: vfs.NewMem()}
 	c.members = append(c.members, m)
 	m.start()
@@ -81,7 +81,7 @@ func TestReplacingEveryMemberKeepsWrites(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	for index, old := range slices.Clone(c.members) {
 		old.putMany(old.name, 100)
-		c.addMember(c.startSpare(fmt.Sprintf("n%d", index+1)), false)
+		c.addMember(c.startEmptyMember(fmt.Sprintf("n%d", index+1)), false)
 		c.removeMember(old)
 		c.waitUntil("the removed member stops serving", func() bool { return !old.health.IsServing })
 	}
@@ -98,7 +98,7 @@ func TestStoreGrowsFromOneVoterAndShrinksBack(t *testing.T) {
 	c := startTestCluster(t, 1, 1)
 	first := c.members[0]
 	first.putMany("key", 20)
-	second, third := c.startSpare("m2"), c.startSpare("m3")
+	second, third := c.startEmptyMember("m2"), c.startEmptyMember("m3")
 	c.addMember(second, false)
 	c.addMember(third, true)
 	requireRefusal(t, completeChange(c, admin.TransferRequest{To: third.name}), "is not among the voters")
@@ -167,7 +167,7 @@ func TestOldDiskCannotReviveOldMembership(t *testing.T) {
 	}
 	for index, m := range stale {
 		c.removeMember(m)
-		c.addMember(c.startSpare(fmt.Sprintf("n%d", index+1)), false)
+		c.addMember(c.startEmptyMember(fmt.Sprintf("n%d", index+1)), false)
 	}
 	victim.putMany("late", 20)
 	current := c.members
@@ -216,7 +216,7 @@ func TestTwoVotersAwaitTheirLearner(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	removed := c.members[2]
 	c.removeMember(removed)
-	learner := c.startSpare("m4")
+	learner := c.startEmptyMember("m4")
 	c.addMember(learner, true)
 	learner.kill(true)
 	rebooted := c.members[0]
@@ -283,7 +283,7 @@ func TestMemberStartsWithClusterFileOfLaterMembership(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	absent, removed := c.members[0], c.members[1]
 	absent.kill(false)
-	c.addMember(c.startSpare("m4"), false)
+	c.addMember(c.startEmptyMember("m4"), false)
 	c.removeMember(removed)
 	removed.kill(false)
 	c.members[1].kill(false) // The only running member is one that absent has never heard of.
@@ -295,7 +295,7 @@ func TestMemberStartsWithClusterFileOfLaterMembership(t *testing.T) {
 func TestForcedRecoveryKeepsChangedMembership(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	removed := c.members[0]
-	c.addMember(c.startSpare("m4"), false)
+	c.addMember(c.startEmptyMember("m4"), false)
 	c.removeMember(removed)
 	removed.kill(false)
 	c.requireConvergence()
@@ -404,7 +404,7 @@ func TestRemovalOfNameInOtherCaseIsRefused(t *testing.T) {
 
 func TestEmptyDiskRecoversIfClusterFileSpellsItsAddressDifferently(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
-	c.addMember(c.startSpare("m4"), true)
+	c.addMember(c.startEmptyMember("m4"), true)
 	replaced := c.members[1]
 	replaced.cutPower()
 	replaced.disk = vfs.NewCrashableMem()

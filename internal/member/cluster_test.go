@@ -44,6 +44,7 @@ type testCluster struct {
 	members []*testMember
 	// checkpointLogBytes applies to members started later.
 	checkpointLogBytes int64
+	adminName          string // in the administrator's certificate
 	lastTag            uint64
 	firstStore         kv.StoreID // the first that any member published
 	// generation is the last of drawGeneration, and selection applies to forceRecover.
@@ -90,7 +91,7 @@ type testMember struct {
 // newTestCluster bootstraps the members without starting them.
 func newTestCluster(t *testing.T, seed uint64, voterCount, learnerCount int) *testCluster {
 	c := &testCluster{
-		t: t, world: simulated.NewWorld(seed), checkpointLogBytes: 8 << 10,
+		t: t, world: simulated.NewWorld(seed), checkpointLogBytes: 8 << 10, adminName: "operator",
 		acknowledged: map[string]uint64{}, digests: map[kv.Token]statemachine.Digest{},
 	}
 	for index := range voterCount + learnerCount {

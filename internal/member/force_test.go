@@ -76,8 +76,8 @@ func TestForcedRecoveryDuringMembershipChangesConverges(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			f := &faultRun{testCluster: startTestCluster(t, seed, 3)}
-			f.startSpare("m4")
-			f.startSpare("m5")
+			f.startEmptyMember("m4")
+			f.startEmptyMember("m5")
 			slow := f.chooseMember()
 			f.world.WorkLatency = func(name string) time.Duration {
 				if name == slow.name {
@@ -156,7 +156,7 @@ func TestReadDataDirectoryHasEveryAcknowledgedCommit(t *testing.T) {
 func TestLearnerWithoutLogJoinsAfterForcedRecovery(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	founder, wiped, removed := c.members[0], c.members[1], c.members[2]
-	learner := c.startSpare("m4")
+	learner := c.startEmptyMember("m4")
 	listed := c.members
 	c.removeMember(removed)
 	removed.kill(false)

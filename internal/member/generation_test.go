@@ -262,7 +262,7 @@ func TestOmittedMembersStopAndMisleadNoEmptyMember(t *testing.T) {
 	c.members[3].kill(false)
 	c.removeMember(c.members[3]) // The old store has the higher membership version.
 	kept, omitted := c.members[0], []*testMember{c.members[1], c.members[2]}
-	current := []*testMember{kept, c.startSpare("m5"), c.startSpare("m6")}
+	current := []*testMember{kept, c.startEmptyMember("m5"), c.startEmptyMember("m6")}
 	c.members = current
 	store := c.restoreEmptyStore(current...)
 	c.waitForLeader().put("new", nil)
@@ -352,7 +352,7 @@ func TestVoterWithDiskOfTrialDoesNotStopStore(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	c.requireConvergence()
 	members, stale := c.members, c.members[0]
-	earlier := []*testMember{stale, c.startSpare("m4"), c.startSpare("m5")}
+	earlier := []*testMember{stale, c.startEmptyMember("m4"), c.startEmptyMember("m5")}
 	c.members = earlier
 	for _, m := range members[1:] {
 		c.world.SetBlocked(m.name, stale.name, true)
@@ -397,7 +397,7 @@ func TestTrialRestoreOnNonMemberDoesNotStopStore(t *testing.T) {
 	for _, isForced := range []bool{false, true} {
 		f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
 		members := f.members
-		spare := f.startSpare("m4")
+		spare := f.startEmptyMember("m4")
 		f.members = []*testMember{spare}
 		f.restoreEmptyStore(spare)
 		version := f.waitForLeader().put("trial", nil)
@@ -426,7 +426,7 @@ func TestTrialRestoreOnRemovedVoterStopsMemberOnlyUntilItRecovers(t *testing.T) 
 	for restartCount := range 3 {
 		c := startTestCluster(t, 1, 3)
 		c.requireConvergence()
-		holder, absent, removed, added := c.members[0], c.members[1], c.members[2], c.startSpare("m4")
+		holder, absent, removed, added := c.members[0], c.members[1], c.members[2], c.startEmptyMember("m4")
 		c.addMember(added, false)
 		c.requireConvergence()
 		absent.kill(false)
@@ -467,7 +467,7 @@ func TestAbsentMemberJoinsForcedStoreWithOtherVoters(t *testing.T) {
 	removed.start()
 	f.world.Run(10 * time.Second)
 	f.requireContinuation(holder, removed, version)
-	f.addMember(f.startSpare("m4"), false)
+	f.addMember(f.startEmptyMember("m4"), false)
 	f.removeMember(removed)
 	removed.kill(false)
 	absent.start()

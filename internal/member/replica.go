@@ -39,8 +39,9 @@ type Health struct {
 	// QuorumAge is the time since the last contact with a majority, directly or through the leader,
 	// or the time that a committed entry has been waiting to be applied, whichever is longer.
 	QuorumAge time.Duration
-	// Succession is sent to brokers.
+	// Succession and Roster are sent to brokers.
 	Succession wire.Succession
+	Roster     *wire.Roster
 }
 
 // initialQuorumAge is the QuorumAge of a member that has had no contact since it started.
@@ -66,6 +67,8 @@ type Replica struct {
 	ticker       event.Timer
 	opened       datadir.Opened // from OpenReplica until Start
 	health       Health
+	roster       *wire.Roster // nil until GetRoster builds it from rosterInputs
+	rosterInputs rosterInputs
 	handOverTick int
 	onStopped    []func()
 }
@@ -93,7 +96,7 @@ func newReplica(loop event.Loop, config ReplicaConfig) *Replica {
 	r.pins.RegisterHandlers()
 	r.admin = &adminserver.Server{
 		Env: env, Network: r.network, Disk: r.disk, Pipeline: r.pipeline, Inbox: r.inbox,
-		Supervisor: r.supervisor, CollectStatus: r.status.CollectStatus,
+		Supervisor: r.supervisor, CollectStatus: r.status.CollectStatus, GetRoster: r.GetRoster,
 	}
 	r.applier.Subscribe(r.admin)
 	return r
@@ -207,11 +210,12 @@ func (r *Replica) tick() {
 	r.supervisor.Tick()
 	r.admin.TickFeatureLevel()
 	r.admin.TickMemoryLimit()
+	r.admin.TickSpares()
 	r.publishHealth(r.computeHealth())
 }
 
 func (r *Replica) computeHealth() Health {
-	health := Health{LossCount: r.env.Counters.LossCount, QuorumAge: r.env.Loop.Now() - r.network.QuorumTime}
+	health := Health{LossCount: r.env.Counters.LossCount, QuorumAge: r.env.Loop.Now() - r.network.QuorumTime, Roster: r.GetRoster()}
 	if generation := r.disk.Durable.Generation; generation > 0 {
 		health.Succession = wire.Succession{Generation: generation, Members: r.supervisor.GetMemberNames()}
 	}

@@ -32,8 +32,8 @@ func startGrownCluster(t *testing.T) (first *testMember, oldDisk *vfs.MemFS) {
 	first = c.members[0]
 	first.putMany("early", 5)
 	oldDisk = first.copyDisk()
-	c.addMember(c.startSpare("m2"), false)
-	c.addMember(c.startSpare("m3"), false)
+	c.addMember(c.startEmptyMember("m2"), false)
+	c.addMember(c.startEmptyMember("m3"), false)
 	first.putMany("late", 20)
 	return first, oldDisk
 }
@@ -110,7 +110,7 @@ func TestRebootedSoleVoterResumesOnlyByForcedRecovery(t *testing.T) {
 	c.startAll()
 	voter, learner := c.members[0], c.members[1]
 	learner.putMany("key", 5)
-	spare := c.startSpare("m3")
+	spare := c.startEmptyMember("m3")
 	for _, m := range c.members {
 		m.cutPower()
 	}

@@ -19,7 +19,7 @@ func TestTrialRestoreDoesNotStopMachinesAddedAfterIt(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	c.requireConvergence()
 	live, store := c.members, c.waitForLeader().snapshot.Store
-	trial := []*testMember{c.startSpare("m4"), c.startSpare("m5"), c.startSpare("m6")}
+	trial := []*testMember{c.startEmptyMember("m4"), c.startEmptyMember("m5"), c.startEmptyMember("m6")}
 	c.members = trial
 	c.restoreEmptyStore(trial...)
 	c.requireConvergence()

@@ -1,16 +1,21 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"runtime/debug"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/survey"
+	"holloway.example/rootcast/internal/broker/upstream"
 	"holloway.example/rootcast/internal/gateway/resp"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/node/credentials"
 	"holloway.example/rootcast/internal/node/monitor"
+	"holloway.example/rootcast/internal/node/rosterfile"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
@@ -21,7 +26,9 @@ type BrokerOptions struct {
 	Options
 	// SocketPath is the Unix socket for local clients.
 	SocketPath string
-	Gateway    resp.Options
+	// StateDirectory holds the members and denials that the broker has learned. It defaults to the directory of SocketPath.
+	StateDirectory string
+	Gateway        resp.Options
 	// Broker holds the settings that do not come from the cluster file.
 	Broker broker.Config
 	// LoopCount is the number of a relay's loops. Zero selects the default, and a leaf ignores it.
@@ -33,6 +40,7 @@ type brokerSettings struct {
 	config      broker.Config
 	credentials *credentials.Credentials
 	depth       int
+	clusterID   kv.StoreID
 	resources   brokerResources
 	// listenAddress is empty unless the broker is a relay.
 	listenAddress string
@@ -40,8 +48,8 @@ type brokerSettings struct {
 
 // brokerProcess holds the parts of a running broker that a reload changes.
 type brokerProcess struct {
-	options       *BrokerOptions
-	authenticator *transport.Authenticator
+	options *BrokerOptions
+	rosters *rosterKeeper
 	// Each loop runs a broker of its own, with its own caches and links. Children are spread over all, and local clients use the first.
 	loops     []*transport.Loop
 	instances []*broker.Broker
@@ -60,7 +68,11 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	brokerResources{loopCount: 1}.limitRuntime()
 	options.Broker.Server.Group = new(server.Group)
 	p := &brokerProcess{options: &options}
-	options.Broker.GetExpiry = func() kv.Expiry { return p.authenticator.GetExpiry() }
+	options.Broker.GetExpiry = func() kv.Expiry { return p.rosters.authenticator.GetExpiry() }
+	options.Broker.Name, options.Broker.DialAddresses = options.Name, options.PeerAddresses
+	options.Broker.OnRoster = func(roster *rosterfile.Roster) {
+		p.rosters.updateRoster(func(latest *rosterfile.Roster) *rosterfile.Roster { return latest.Merge(roster) })
+	}
 	settings, err := options.loadSettings(false)
 	if err != nil || options.ShouldOnlyCheck {
 		return err
@@ -79,7 +91,10 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	}
 	defer metrics.close()
 
-	p.authenticator = transport.NewAuthenticator(settings.credentials, settings.depth)
+	p.rosters = newRosterKeeper(settings.credentials, settings.depth, rosterfile.File{
+		Path:  filepath.Join(cmp.Or(options.StateDirectory, filepath.Dir(options.SocketPath)), options.Name+rosterfile.Extension),
+		Scope: settings.clusterID.String(),
+	})
 	defer p.closeLoops()
 	if err := p.startLoops(settings); err != nil {
 		return err
@@ -102,22 +117,22 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	}
 	defer gateway.Close()
 	metrics.serveNode(&monitor.Node{
-		Name: options.Name, Brokers: p.instances, Servers: settings.config.Server.Group, GetExpiry: p.authenticator.GetExpiry,
+		Name: options.Name, Brokers: p.instances, Servers: settings.config.Server.Group, GetExpiry: p.rosters.authenticator.GetExpiry,
 	})
 	slog.Info("broker started", "socket", options.SocketPath, "is_relay", settings.config.Role.IsRelay(), "loop_count", len(p.loops))
-	options.serveReloads(ctx, p.reload)
+	options.serveReloads(ctx, p.rosters, p.reload)
 	slog.Info("broker is stopping")
 	return nil
 }
 
 func (p *brokerProcess) startLoops(settings *brokerSettings) error {
 	for range settings.resources.loopCount {
-		loop, err := transport.NewLoop(p.authenticator, settings.resources.getLoopLimits())
+		loop, err := transport.NewLoop(p.rosters.authenticator, settings.resources.getLoopLimits())
 		if err != nil {
 			return err
 		}
 		loop.SetWaitMode(settings.resources.getWaitMode())
-		config := settings.buildLoopConfig()
+		config := p.buildLoopConfig(settings)
 		config.Server.Memory = loop.GetMemoryBudget()
 		p.loops, p.instances = append(p.loops, loop), append(p.instances, broker.New(loop, config))
 	}
@@ -134,10 +149,20 @@ func (p *brokerProcess) closeLoops() {
 }
 
 // buildLoopConfig assumes that the other children of the members have as many loops, each of which writes to the leader.
-func (s *brokerSettings) buildLoopConfig() broker.Config {
+func (p *brokerProcess) buildLoopConfig(s *brokerSettings) broker.Config {
 	config := s.config
+	config.Roster, config.LoadTopology = p.rosters.getRoster(), p.loadTopology
 	config.Random, config.MemberChildCount = newRandom(), config.MemberChildCount*s.resources.loopCount
 	return config
+}
+
+// loadTopology keeps a survey from waiting for former members.
+func (p *brokerProcess) loadTopology() (survey.Topology, error) {
+	topology, err := p.options.loadTopology()
+	if learned := upstream.ResolveMembers(p.rosters.getRoster().ListMembers(0), topology.Members, p.options.PeerAddresses); learned != nil {
+		topology.Members = learned
+	}
+	return topology, err
 }
 
 func (p *brokerProcess) listRoutes() (routes []transport.Route) {
@@ -148,7 +173,7 @@ func (p *brokerProcess) listRoutes() (routes []transport.Route) {
 }
 
 func (p *brokerProcess) listenForChildren(address string) (*transport.Listener, error) {
-	return transport.ListenTCP(address, p.authenticator, map[event.Service][]transport.Route{event.ServiceStore: p.listRoutes()})
+	return transport.ListenTCP(address, p.rosters.authenticator, map[event.Service][]transport.Route{event.ServiceStore: p.listRoutes()})
 }
 
 func (p *brokerProcess) reload() (*credentials.Credentials, error) {
@@ -161,12 +186,12 @@ func (p *brokerProcess) reload() (*credentials.Credentials, error) {
 		resources.loopCount = len(p.loops)
 	}
 	settings.resources.limitRuntime()
-	p.authenticator.Update(settings.credentials, settings.depth)
+	p.rosters.setCredentials(settings.credentials, settings.depth)
 	for index, loop := range p.loops {
 		loop.SetWaitMode(settings.resources.getWaitMode())
 		loop.PostAndWait(func() {
 			loop.SetLimits(settings.resources.getLoopLimits())
-			p.instances[index].Reconfigure(settings.buildLoopConfig())
+			p.instances[index].Reconfigure(p.buildLoopConfig(settings))
 		})
 	}
 	p.listener.moveToAddress(settings.listenAddress)
@@ -182,7 +207,7 @@ func (o *BrokerOptions) loadSettings(isReload bool) (*brokerSettings, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := &brokerSettings{config: o.BuildBrokerConfig(cluster, self), depth: self.Depth, resources: o.planResources(self, defaultProcCount)}
+	settings := &brokerSettings{config: o.BuildBrokerConfig(cluster, self), depth: self.Depth, clusterID: cluster.StoreID, resources: o.planResources(self, defaultProcCount)}
 	if self.IsRelay {
 		settings.listenAddress = o.getListenAddress(self.Address)
 	}

@@ -21,6 +21,7 @@ import (
 	"holloway.example/rootcast/internal/node/config"
 	"holloway.example/rootcast/internal/node/credentials"
 	"holloway.example/rootcast/internal/node/monitor"
+	"holloway.example/rootcast/internal/node/rosterfile"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
@@ -37,6 +38,9 @@ const (
 	obsoleteHistoryName = "stores"
 )
 
+// DefaultSpareDelay is the default of MemberOptions.SpareDelay.
+const DefaultSpareDelay = member.DefaultSpareDelay
+
 // MemberOptions configures BootstrapMember and RunMember.
 type MemberOptions struct {
 	Options
@@ -47,6 +51,8 @@ type MemberOptions struct {
 	CheckpointBytes int64
 	// MemoryLimitBytes is memory.Options.LimitBytes.
 	MemoryLimitBytes uint64
+	// SpareDelay is member.ReplicaConfig.SpareDelay.
+	SpareDelay time.Duration
 }
 
 // BootstrapMember creates the initial state of a member of a new store in an empty data directory.
@@ -106,7 +112,8 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 }
 
 func serveMember(ctx context.Context, options MemberOptions, settings *memberSettings, governor *memory.Governor) error {
-	authenticator := transport.NewAuthenticator(settings.credentials, 0)
+	rosters := newRosterKeeper(settings.credentials, 0, rosterfile.File{})
+	authenticator := rosters.authenticator
 	replicaConfig, err := options.buildReplicaConfig(settings.cluster)
 	if err != nil {
 		return err
@@ -127,6 +134,9 @@ func serveMember(ctx context.Context, options MemberOptions, settings *memberSet
 	defer reportFailure(nil)
 	replicaConfig.TreeSeed = settings.credentials.DeriveTreeSeed(settings.cluster.StoreID)
 	replicaConfig.OnFatal, replicaConfig.GetExpiry, replicaConfig.Memory = reportFailure, authenticator.GetExpiry, governor
+	replicaConfig.OnRoster = func(roster *rosterfile.Roster) {
+		rosters.updateRoster(func(*rosterfile.Roster) *rosterfile.Roster { return roster })
+	}
 	raftLoop, err := transport.NewLoop(authenticator, transport.DefaultLimits())
 	if err != nil {
 		return err
@@ -136,6 +146,9 @@ func serveMember(ctx context.Context, options MemberOptions, settings *memberSet
 		raftLoop.Close()
 		return err
 	}
+	// The denials in the log apply from the first connection.
+	replica.GetRoster()
+	rosters.applyChanges()
 	governor.SetHistory(replica.History())
 	raftLoop.SetWaitMode(transport.WaitPoll)
 	servers := new(server.Group)
@@ -163,7 +176,7 @@ func serveMember(ctx context.Context, options MemberOptions, settings *memberSet
 	running, stopRunning := context.WithCancel(failure)
 	defer stopRunning()
 	defer context.AfterFunc(ctx, stopRunning)()
-	options.serveReloads(running, func() (*credentials.Credentials, error) { return options.reload(authenticator, replica) })
+	options.serveReloads(running, rosters, func() (*credentials.Credentials, error) { return options.reload(rosters, replica) })
 	if failure.Err() != nil {
 		return fmt.Errorf("member %s failed: %w", options.Name, context.Cause(failure))
 	}
@@ -192,12 +205,13 @@ func (o *MemberOptions) loadSettings(isReload bool) (*memberSettings, error) {
 	return &memberSettings{cluster: cluster, credentials: loaded, listenAddress: o.getListenAddress(self.Address)}, err
 }
 
-func (o *MemberOptions) reload(authenticator *transport.Authenticator, replica *member.Replica) (*credentials.Credentials, error) {
+func (o *MemberOptions) reload(rosters *rosterKeeper, replica *member.Replica) (*credentials.Credentials, error) {
 	settings, err := o.loadSettings(true)
 	if err != nil {
 		return nil, err
 	}
-	authenticator.Update(settings.credentials, 0)
+	rosters.setCredentials(settings.credentials, 0)
+	replica.SetFileDenials(settings.cluster.ListDenials())
 	replica.SetStoreGeneration(settings.cluster.StoreGeneration)
 	return settings.credentials, nil
 }
@@ -241,12 +255,12 @@ func (o *MemberOptions) buildReplicaConfig(cluster *config.Cluster) (member.Repl
 	}
 	peers := make([]member.Peer, len(cluster.Members))
 	for index, peer := range cluster.Members {
-		peers[index] = member.Peer{Name: peer.Name, Address: peer.Address, IsLearner: peer.IsLearner}
+		peers[index] = member.Peer{Name: peer.Name, Address: peer.Address, IsLearner: peer.IsLearner, IsSpare: peer.IsSpare}
 	}
 	return member.ReplicaConfig{
 		Name: o.Name, Members: peers, DialAddresses: o.PeerAddresses, Random: newRandom(), Logger: slog.Default(),
 		FS: newDataFS(), DataDirectory: o.DataDirectory,
 		WitnessFS: vfs.Default, WitnessDirectory: witnessDirectory,
-		CheckpointLogBytes: o.CheckpointBytes, StoreGeneration: cluster.StoreGeneration,
+		CheckpointLogBytes: o.CheckpointBytes, StoreGeneration: cluster.StoreGeneration, FileDenials: cluster.ListDenials(), SpareDelay: o.SpareDelay,
 	}, nil
 }

@@ -12,15 +12,13 @@ import (
 )
 
 // serveReloads reports readiness, and calls reload for each request until ctx ends.
-// reload returns the new credentials, and must change nothing if it fails.
-func (o *Options) serveReloads(ctx context.Context, reload func() (*credentials.Credentials, error)) {
+// reload returns the new credentials, and must change nothing if it fails. It also applies the changes of rosters.
+func (o *Options) serveReloads(ctx context.Context, rosters *rosterKeeper, reload func() (*credentials.Credentials, error)) {
 	defer notifyServiceManager("STOPPING=1")
 	for status := ""; ; {
 		notifyServiceManager("READY=1", "STATUS="+status)
-		select {
-		case <-ctx.Done():
+		if !o.waitForReloadRequest(ctx, rosters) {
 			return
-		case <-o.ReloadRequests:
 		}
 		var now unix.Timespec
 		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // fails only for an invalid clock
@@ -34,5 +32,20 @@ func (o *Options) serveReloads(ctx context.Context, reload func() (*credentials.
 		expiry := loaded.GetExpiry()
 		slog.Info("reloaded the cluster file and credentials", "ca", expiry.AuthorityName,
 			"trusted_ca_count", expiry.TrustedAuthorityCount, "certificate_expiry", expiry.Certificate)
+	}
+}
+
+// waitForReloadRequest reports false if ctx has ended.
+func (o *Options) waitForReloadRequest(ctx context.Context, rosters *rosterKeeper) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			rosters.applyChanges()
+			return false
+		case <-rosters.changes:
+			rosters.applyChanges()
+		case <-o.ReloadRequests:
+			return true
+		}
 	}
 }

@@ -233,6 +233,7 @@ func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 		welcome.MergerID = s.fences.mergerID
 	}
 	c.send(0, &welcome)
+	s.sendRoster(c)
 	if hello.Subscribe && hello.Filter {
 		c.filter = s.connections.filters.allocateFilter()
 	}

@@ -81,6 +81,7 @@ type Server struct {
 	codec    wire.Codec
 	counters Counters
 	usage    usageTable
+	roster   *wire.Roster // may be nil
 
 	memory      *memoryLedger
 	sender      *sender

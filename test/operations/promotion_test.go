@@ -28,7 +28,7 @@ func appendPromotion(t *testing.T, voter, learner *devcluster.Node) {
 	requireNoError(t, err)
 	promoted := applier.Members.FindName(learner.Name)
 	promoted.IsVoter = true
-	next := applier.Members.PutMember(promoted)
+	next := applier.Members.PutMembers(promoted)
 	data, err := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &promoted.RaftID, Context: next.Encode()})
 	entry := &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &applier.Term, Index: new(applier.Index + 1), Data: data}
 	requireNoError(t, errors.Join(err, store.Append(nil, []*raftpb.Entry{entry}), store.Close()))

@@ -109,20 +109,10 @@ func (r *runbook) runAsSecondUser(expectedStatus int, fragment string, arguments
 
 func (r *runbook) replaceMachine() {
 	removed, added := r.members[0], r.describeMember("kv4")
-	r.members = append(r.members, added)
-	r.writeClusterFile(r.members, r.Brokers...)
-	r.runAdminCommand(0, "cert", "issue", added.Name)
-	r.pushFiles()
-	r.StartNodes(added)
-	r.runAdminCommand(0, "member", "add", added.Name)
 	r.runAdminCommand(0, "member", "transfer-leader", removed.Name)
-	r.runAdminCommand(0, "member", "remove", removed.Name)
+	r.runWithNewMember(added, "member", "replace", removed.Name)
 	r.stopNodes(removed)
-	r.members = r.members[1:]
-	r.writeClusterFile(r.members, r.Brokers...)
-	r.runAdminCommand(0, "cert", "deny", removed.Name)
-	requireNoError(r.T, os.Remove(r.getCredentialsPath(removed.Name)))
-	r.pushFiles()
+	r.members = append(r.members[1:], added)
 	r.waitForMembership(r.members...)
 }
 
@@ -141,7 +131,9 @@ func (r *runbook) replaceCertificates() {
 	holder := r.loadCredentials(lost.Name)
 	r.stopNodes(lost)
 	r.runAdminCommand(0, "cert", "deny", lost.Name)
-	r.pushFiles()
+	for _, node := range r.members {
+		r.waitForLog(node, `"applied the store's denials" node=`+node.Name+" name_count=2", 1)
+	}
 	r.requireCertificateRefused(holder, nil, r.members...)
 	r.runAdminCommand(0, "cert", "issue", lost.Name)
 	r.StartNodes(lost)

@@ -42,6 +42,9 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		d.StartNodes(node)
 		requireNoError(t, d.WaitUntilReady(d.Ctx, node))
 		d.waitForVoters(d.Members...)
+		if index < len(d.Members)-1 {
+			d.requireRosterCommandsRefused()
+		}
 		background.waitForProgress()
 		job.waitForProgress()
 		d.runJob(*previousBinary, binary, "job/"+node.Name+"/1/")

@@ -45,7 +45,7 @@ var (
 	errSlow         = errors.New("another parent answers sooner")
 	errStoreChanged = errors.New("the parent changed stores")
 	errIdle         = errors.New("it was idle")
-	errReconfigured = errors.New("the cluster file changed")
+	errReconfigured = errors.New("the cluster file or the store's members changed")
 )
 
 // updateLinks closes dead links, dials a candidate if one is due, and sets the timer for its next call.
@@ -100,12 +100,14 @@ func (u *Upstream) dialNextParent(health linkHealth) (updateDelay time.Duration)
 	parentCount := len(u.config.Parents)
 	index %= parentCount
 	isFirstPass, isLeader := u.getPass() == 1, u.config.Role == role.TopRelay && u.config.Parents[index].Name == u.lastLeaderName
+	isSkipped := u.skipsParent(index)
 	u.dialCount++
+	u.reportUnreachableStore()
 	if u.dialCount%parentCount == 0 {
 		u.nextDialTime = u.loop.Now() + u.addJitter(time.Duration(u.getPass())*passBackoff*time.Duration(1+absent-health))
 	}
 	// When every follower lags, the leader can least afford their reads. A silent parent may share the leader's fault.
-	if isLeader && (health == lagging || isFirstPass) {
+	if isSkipped || isLeader && (health == lagging || isFirstPass) {
 		return 0
 	}
 	u.candidates = append(u.candidates, u.dial(index, parentLink))
@@ -141,7 +143,7 @@ func (u *Upstream) dialPreferredParent() {
 	}
 	for index, parent := range parents {
 		switch isFast := u.standbys.mayReturnTo(index); {
-		case u.getRank(index) >= u.getRank(u.parent.parentIndex):
+		case u.getRank(index) >= u.getRank(u.parent.parentIndex), u.config.isFormerMember(index):
 		case mustLeave && parent.Name == u.formerLeaderName:
 			slowIndexes = append(slowIndexes, index)
 		case mustLeave && !isFast:

@@ -43,6 +43,7 @@ type pendingCall struct {
 type linkObserver interface {
 	handleWelcome(l *Link, welcome *wire.Welcome)
 	handleAnnounce(l *Link, announce *wire.Announce, hasLeaderChanged bool)
+	handleRoster(l *Link, roster *wire.Roster)
 	// handleLateCall is called when a call other than a long poll has caused a probe.
 	handleLateCall(l *Link)
 	// handleSlowFrame is called for each part of a frame that has been incomplete for suspectSilence. It must not close l.
@@ -264,6 +265,12 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 		if l.kind == bulkLink {
 			l.progress.waitDuration = 0
 		}
+	case messageType == wire.TypeRoster && l.isWelcomed:
+		roster := new(wire.Roster)
+		if err := l.codec.Parse(body, roster); err != nil {
+			return err
+		}
+		l.observer.handleRoster(l, roster)
 	case messageType == wire.TypePolicy:
 		var message wire.PolicyDelta
 		if err := l.codec.Parse(body, &message); err != nil {

@@ -92,7 +92,7 @@ func (s *standbySet) isCompared(index int) bool {
 	parents, parent := s.config.Parents, s.getParent()
 	prefersRelay := parents[0].IsRelay
 	return parents[index].IsRelay == prefersRelay && parents[parent.parentIndex].IsRelay == prefersRelay &&
-		(index == parent.parentIndex || parents[index].Name != parent.leaderName)
+		(index == parent.parentIndex || parents[index].Name != parent.leaderName && !s.config.isFormerMember(index))
 }
 
 func (s *standbySet) countRequest(now time.Duration) {

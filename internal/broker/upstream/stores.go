@@ -13,8 +13,8 @@ import (
 // checkStore returns an error if the broker must not adopt the store that l offers.
 //
 // The broker never goes below the generation of its cluster file or of its store. It leaves its store for a higher one
-// with an outdated file, but only if that store has most members of the file: any other may be a trial on a former member.
-// A relay has made that check, and omits the members.
+// with an outdated file, but only if that store has most members of the file or of the roster: any other may be a trial on a former member.
+// A relay has made that check, and omits the members. A member that only the roster lists leads only to the roster's store, or to such a successor.
 func (u *Upstream) checkStore(l *Link, offered wire.Succession) error {
 	if l.store == u.head.Store {
 		offered.Generation = max(offered.Generation, u.head.Succession.Generation)
@@ -26,23 +26,35 @@ func (u *Upstream) checkStore(l *Link, offered wire.Succession) error {
 	case offered.Generation < minGeneration:
 		return fmt.Errorf("its store has generation %d, and was replaced by one of generation %d; "+
 			"if it is the store in use, give this broker the members' cluster file, and restart it", offered.Generation, minGeneration)
+	}
+	learnedNames := wire.ListNames(u.roster.ListMembers(u.config.StoreGeneration))
+	isLearnedSuccessor := learnedNames != nil && offered.Generation > u.roster.Generation && countShared(offered, learnedNames) > len(learnedNames)/2
+	isNamedByFile := offered.Generation > 0 && offered.Generation == u.config.StoreGeneration
+	switch {
+	case l.store == u.head.Store, isLearnedSuccessor, isNamedByFile:
+		return nil
+	case findEndpoint(u.fileConfig.Parents, l.GetParentName()) < 0 && l.store != u.roster.Store:
+		return fmt.Errorf("the broker knows it only as a member of store %s, which its store does not succeed; "+
+			"if that is the store in use, copy the current cluster file to this broker, and reload it", u.roster.Store)
 	case offered.Generation == minGeneration, offered.Members == "", u.head.Store == 0:
 		return nil
 	}
-	names, listedCount, sharedCount := strings.Fields(offered.Members), 0, 0
-	for _, parent := range u.config.Parents {
+	var listedNames []string
+	for _, parent := range u.fileConfig.Parents {
 		if !parent.IsRelay {
-			listedCount++
-			if slices.Contains(names, parent.Name) {
-				sharedCount++
-			}
+			listedNames = append(listedNames, parent.Name)
 		}
 	}
-	if sharedCount <= listedCount/2 {
+	if sharedCount := countShared(offered, listedNames); sharedCount <= len(listedNames)/2 {
 		return fmt.Errorf("its store of generation %d has only %d of the %d members in the cluster file; copy the current file to this broker, and reload it",
-			offered.Generation, sharedCount, listedCount)
+			offered.Generation, sharedCount, len(listedNames))
 	}
 	return nil
+}
+
+// countShared returns the number of names that are members of the offered store.
+func countShared(offered wire.Succession, names []string) int {
+	return len(slices.DeleteFunc(strings.Fields(offered.Members), func(name string) bool { return !slices.Contains(names, name) }))
 }
 
 func (u *Upstream) refuseStore(l *Link, reason error) {

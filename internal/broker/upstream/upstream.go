@@ -23,12 +23,18 @@ import (
 type Config struct {
 	Parents                  []event.Endpoint
 	StoreGeneration          uint64
+	Name                     string
+	DialAddresses            map[string]string
+	Roster                   *wire.Roster
 	Role                     role.Role
 	MemberChildCount         int
 	AnnounceDelay, LinkDelay transport.Delay
 	FilterAnnouncements      bool
 	Random                   *rand.Rand
 	Logger                   *slog.Logger
+
+	// formerMemberCount elements at the end of Parents are not in the roster. Only applyRoster sets it.
+	formerMemberCount int
 }
 
 // Callbacks receives what the parent sends without a request.
@@ -37,6 +43,8 @@ type Callbacks struct {
 	AdoptParent func(welcome *wire.Welcome, policy *kv.Policy, isFaster bool)
 	// ApplyAnnouncement must not retain announce.
 	ApplyAnnouncement func(announce *wire.Announce, policy *kv.Policy)
+	// AdoptRoster receives all that the broker has learned, whenever that changes.
+	AdoptRoster func(*wire.Roster)
 	// SetCommitsPaused reports whether an electionPause is in effect.
 	SetCommitsPaused func(isPaused bool)
 	AnswerSurvey     func(send func(*wire.SurveyReport))
@@ -102,6 +110,9 @@ type Upstream struct {
 	standbys      *standbySet
 	announcements announcementQueue
 	counters      LinkCounters
+	// fileConfig is dialer.config before roster was applied. roster may be nil.
+	fileConfig Config
+	roster     *wire.Roster
 	// refusedStore is the last store whose refusal was logged.
 	refusedStore kv.StoreID
 
@@ -142,8 +153,8 @@ type Upstream struct {
 
 // New returns an Upstream without links. head is the broker's, and background paces the input of the bulk link.
 func New(loop event.Loop, config Config, head *server.Head, background *event.BackgroundQueue, callbacks Callbacks) *Upstream {
-	u := &Upstream{callbacks: callbacks, background: background}
-	u.dialer = &dialer{loop: loop, config: config, head: head, observer: u, answerSurvey: callbacks.AnswerSurvey}
+	u := &Upstream{callbacks: callbacks, background: background, fileConfig: config, roster: config.Roster}
+	u.dialer = &dialer{loop: loop, config: config.applyRoster(u.roster), head: head, observer: u, answerSurvey: callbacks.AnswerSurvey}
 	u.timer = loop.NewTimer(u.updateLinks)
 	u.announcements.init(loop, callbacks.ApplyAnnouncement)
 	u.standbys = newStandbySet(u.dialer, u.Parent, u.dialFasterParent)
@@ -234,8 +245,9 @@ func (u *Upstream) ObserveCommit(version uint64) {
 	u.standbys.newestVersion = max(u.standbys.newestVersion, version)
 }
 
-// Reconfigure adopts config, and keeps the links to the parents that it still lists.
+// Reconfigure adopts config, except its Roster, and keeps the links to the parents that are still listed.
 func (u *Upstream) Reconfigure(config Config) {
+	u.fileConfig, config = config, config.applyRoster(u.roster)
 	u.CloseLinksExcept(config.Parents)
 	if !slices.Equal(config.Parents, u.config.Parents) {
 		u.standbys.reset(len(config.Parents), errReconfigured)

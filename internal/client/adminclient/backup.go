@@ -19,7 +19,8 @@ const firstByteTimeout = 3 * time.Second
 // It fails once each member has failed after startTimeout.
 func (c *Client) OpenBackup(ctx context.Context) (*BackupSource, error) {
 	deadline := time.Now().Add(startTimeout)
-	candidates := make([]backupCandidate, len(c.cluster.Members))
+	members := c.listMembers(true)
+	candidates := make([]backupCandidate, len(members))
 	defer func() {
 		for index := range candidates {
 			candidates[index].closeStream()
@@ -29,7 +30,7 @@ func (c *Client) OpenBackup(ctx context.Context) (*BackupSource, error) {
 	for request := (admin.BackupRequest{}); ; request.AllowLeader = true {
 		var failures strings.Builder
 		incompatibleCount := 0
-		for index, target := range c.cluster.Members {
+		for index, target := range members {
 			candidate := &candidates[index]
 			source, err := c.pollBackup(ctx, target, request, candidate)
 			if err == nil {
@@ -45,7 +46,7 @@ func (c *Client) OpenBackup(ctx context.Context) (*BackupSource, error) {
 			}
 			fmt.Fprintf(&failures, "\n  member %s: %v", target.Name, err)
 		}
-		if request.AllowLeader && incompatibleCount > len(c.cluster.Members)/2 {
+		if request.AllowLeader && incompatibleCount > len(members)/2 {
 			return nil, fmt.Errorf("no member can send a backup:%s", failures.String())
 		} else if ctx.Err() != nil || len(failedMembers) == len(candidates) {
 			return nil, kv.Errorf(kv.CodeUnavailable, "no member can send a backup:%s", failures.String())

@@ -34,20 +34,21 @@ type Client struct {
 	replyTimeout time.Duration
 	// memberIndex is the member that callLeader asks first. It follows redirects, and advances past each one that fails.
 	memberIndex *atomic.Int32
+	roster      *rosterCache
 	reloader    *reloader // nil unless the client is from LoadWithReload
 }
 
 // New returns a client of the members in cluster.
 func New(cluster *config.Cluster, administrator *credentials.Credentials) *Client {
-	tlsConfig := administrator.TLSConfig()
+	tlsConfig, roster := administrator.TLSConfig(), new(rosterCache)
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := administrator.VerifyPeer(state, event.RoleMember)
+		_, err := administrator.WithStoreDenials(roster.current.Load().GetDenials()).VerifyPeer(state, event.RoleMember)
 		return err
 	}
-	return &Client{cluster: cluster, tlsConfig: tlsConfig, memberIndex: new(atomic.Int32)}
+	return &Client{cluster: cluster, tlsConfig: tlsConfig, memberIndex: new(atomic.Int32), roster: roster}
 }
 
-// Load is New for a cluster file and a credentials file.
+// Load is New for a cluster file and a credentials file. The client saves the members and denials that it learns beside the latter.
 func Load(clusterFile, credentialsFile string) (*Client, error) {
 	cluster, err := config.Load(clusterFile)
 	if err != nil {
@@ -57,7 +58,9 @@ func Load(clusterFile, credentialsFile string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return New(cluster, loaded), nil
+	c := New(cluster, loaded)
+	c.roster.loadFile(cluster, credentialsFile)
+	return c, nil
 }
 
 // dataReceiver receives the payload of each data frame, which is valid only during the call.
@@ -94,14 +97,15 @@ func (c *Client) callLeader(ctx context.Context, request admin.Request, receive 
 		}
 		return receive(data)
 	}
-	failures := make([]string, len(c.cluster.Members))
-	incompatibleIndexes := map[int]bool{}
+	failures, incompatibleIndexes, startTime := map[int]string{}, map[int]bool{}, time.Now()
 	for attempt := 1; ; attempt++ {
 		if reloaded := c.findReloaded(); reloaded != nil {
 			return reloaded.callLeader(ctx, request, receive)
 		}
-		index := int(c.memberIndex.Load())
-		target, err := c.callWithRedirect(ctx, index, request, recordData)
+		// The dial of a former member can take dialTimeout, which must not prolong an election.
+		members := c.listMembers(time.Since(startTime) > dialTimeout)
+		index := int(c.memberIndex.Load()) % len(members)
+		target, err := c.callWithRedirect(ctx, members, index, request, recordData)
 		if _, isRedirected := errors.AsType[*redirectError](err); !isRedirected && !isIncompatible(err) && (hasData || !kv.IsRetryable(err)) {
 			return err
 		}
@@ -111,14 +115,14 @@ func (c *Client) callLeader(ctx context.Context, request admin.Request, receive 
 		}
 		if isIncompatible(err) && c.findReloaded() == nil {
 			incompatibleIndexes[index] = true
-			if attempt >= len(failures) && len(incompatibleIndexes) > len(failures)/2 {
+			if attempt >= len(members) && len(incompatibleIndexes) > len(members)/2 {
 				return err
 			}
 		}
 		if ctx.Err() == nil || failures[index] == "" {
 			failures[index] = fmt.Sprintf("\n  member %s: %v", target.Name, err)
 		}
-		if attempt%len(failures) == 0 {
+		if attempt%len(members) == 0 {
 			poll.Sleep(ctx, retryInterval)
 		}
 		if ctx.Err() != nil {
@@ -126,23 +130,29 @@ func (c *Client) callLeader(ctx context.Context, request admin.Request, receive 
 			if request == (admin.TransferRequest{}) { // It only asks for the leader.
 				problem = "no leader answered"
 			}
-			return kv.Errorf(kv.CodeUnavailable, "%s before the timeout:%s", problem, strings.Join(failures, ""))
+			var details strings.Builder
+			for index := range members {
+				details.WriteString(failures[index])
+			}
+			return kv.Errorf(kv.CodeUnavailable, "%s before the timeout:%s\nIf the store has other members now, use the current cluster file", problem, details.String())
 		}
 	}
 }
 
-// callWithRedirect is callMember on the listed member at index, and then on the leader that it names.
+// callWithRedirect is callMember on members[index], and then on the leader that it names.
 // It updates memberIndex, and returns the member that it called last.
-func (c *Client) callWithRedirect(ctx context.Context, index int, request admin.Request, receive dataReceiver) (config.Member, error) {
-	target := c.cluster.Members[index]
+func (c *Client) callWithRedirect(ctx context.Context, members []config.Member, index int, request admin.Request, receive dataReceiver) (config.Member, error) {
+	target := members[index]
 	err := c.callMember(ctx, target, request, receive)
 	if redirect, ok := errors.AsType[*redirectError](err); ok {
 		target = redirect.leader
 		err = c.callMember(ctx, target, request, receive)
 	}
 	if err != nil {
-		c.memberIndex.CompareAndSwap(int32(index), int32((index+1)%len(c.cluster.Members)))
-	} else if leaderIndex := slices.IndexFunc(c.cluster.Members, func(member config.Member) bool { return member.Name == target.Name }); leaderIndex >= 0 {
+		if stored := c.memberIndex.Load(); int(stored)%len(members) == index {
+			c.memberIndex.CompareAndSwap(stored, int32((index+1)%len(members)))
+		}
+	} else if leaderIndex := slices.IndexFunc(members, func(member config.Member) bool { return member.Name == target.Name }); leaderIndex >= 0 {
 		c.memberIndex.Store(int32(leaderIndex))
 	}
 	return target, err
@@ -162,5 +172,8 @@ func (c *Client) callMember(ctx context.Context, target config.Member, request a
 	defer stream.close()
 	stream.stallTimeout = c.replyTimeout
 	stream.sendFrame(encodeFrame(nil, frame))
-	return stream.receiveAll(receive)
+	if err = stream.receiveAll(receive); err == nil {
+		c.followStamp(ctx, target, stream.receiveStamp())
+	}
+	return err
 }

@@ -88,7 +88,7 @@ func (c *Client) requestForce(ctx context.Context, selectedStore kv.StoreID) (*f
 	}
 	refusals := []error{errors.New("no member accepted the forced recovery, and nothing changed")}
 	for _, voter := range reports {
-		if voter.IsLearner {
+		if voter.isLearner() {
 			continue
 		}
 		if err := cmp.Or(voter.err, checkOwnStore(selection, &voter), checkUnreachedLogs(selection, &voter, reports)); err != nil {
@@ -122,6 +122,11 @@ func (r *memberReport) findRow(name string) kv.MemberStatus {
 		return r.rows[index]
 	}
 	return kv.MemberStatus{Name: name, Role: kv.RoleUnreachable}
+}
+
+// isLearner takes the word of a member that the cluster file lists as a voter or a spare, because the leader exchanges those roles.
+func (r *memberReport) isLearner() bool {
+	return r.IsLearner && !r.IsSpare || r.findRow(r.Name).IsSpare
 }
 
 // collectReports asks all members at once. One member knows only the peers that it reaches, and only those of
@@ -166,17 +171,17 @@ func checkReports(reports []memberReport, fileGeneration uint64) error {
 	for _, report := range reports {
 		if err := admin.CheckGenerationSupport(report.findRow(report.Name)); err != nil {
 			return fmt.Errorf("nothing changed: %w", err)
-		} else if report.IsLearner {
-			continue
+		} else if !report.IsLearner {
+			voterCount++
 		}
-		voterCount++
-		if report.err != nil {
+		// A spare that does not answer may have become a voter.
+		if report.err != nil && (!report.IsLearner || report.IsSpare) {
 			failures = append(failures, errors.New("  member "+report.Name+": "+report.err.Error())) // A refusal is not retryable.
 		}
 	}
-	if runningCount := voterCount - len(failures); runningCount <= voterCount/2 {
+	if runningCount := max(voterCount-len(failures), 0); runningCount <= voterCount/2 {
 		return fmt.Errorf("nothing changed: %d of %d voters answer, and a majority of those in the cluster file is required; "+
-			"start the others, with empty data directories if need be\n%w", runningCount, voterCount, errors.Join(failures...))
+			"a spare that does not answer counts against it; start the others, with empty data directories if need be\n%w", runningCount, voterCount, errors.Join(failures...))
 	}
 	return nil
 }
@@ -216,7 +221,7 @@ func checkSelection(selection rejoin.Selection, reports []memberReport) error {
 			err := selection.CheckLogs(own, otherLog, 0)
 			return errors.Is(err, rejoin.ErrStoreNotSelected) || err != nil && !selection.Includes(otherLog)
 		}) {
-			if !report.IsLearner {
+			if !report.isLearner() {
 				return nil
 			}
 			learnerName = report.Name

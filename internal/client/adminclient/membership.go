@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"holloway.example/rootcast/internal/model/admin"
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/node/config"
 	"holloway.example/rootcast/internal/platform/poll"
 )
 
@@ -29,13 +29,14 @@ type ChangeResult struct {
 // WaitReporter receives each new condition that a change waits for.
 type WaitReporter func(condition string)
 
-// AddMember adds the member that the cluster file lists as name, and waits until it has caught up.
-func (c *Client) AddMember(ctx context.Context, name string, reportWait WaitReporter) (ChangeResult, error) {
-	added, err := c.cluster.FindMember(name)
-	if err != nil {
-		return ChangeResult{}, fmt.Errorf("%w: add its name and address there first", err)
-	}
-	return c.completeChange(ctx, admin.AddRequest{Name: added.Name, Address: added.Address, IsLearner: added.IsLearner}, reportWait)
+// AddMember adds a member, and waits until it has caught up.
+func (c *Client) AddMember(ctx context.Context, added config.Member, reportWait WaitReporter) (ChangeResult, error) {
+	return c.completeChange(ctx, admin.AddRequest{Name: added.Name, Address: added.Address, IsLearner: added.IsLearner, IsSpare: added.IsSpare}, reportWait)
+}
+
+// ReplaceMember gives successor the role of the member called oldName, and removes that.
+func (c *Client) ReplaceMember(ctx context.Context, oldName string, successor config.Member, reportWait WaitReporter) (ChangeResult, error) {
+	return c.completeChange(ctx, admin.ReplaceRequest{OldName: oldName, Name: successor.Name, Address: successor.Address}, reportWait)
 }
 
 // RemoveMember removes a voter or a learner.

@@ -147,6 +147,15 @@ func (s *callStream) receiveAll(receive dataReceiver) error {
 	}
 }
 
+// receiveStamp follows the final frame. It returns the zero value if the member closes the connection instead.
+func (s *callStream) receiveStamp() (stamp admin.RosterStamp) {
+	_ = s.conn.SetReadDeadline(time.Now().Add(retryInterval))
+	if frame, err := s.reader.ReadFrame(); err != nil || frame[0] != admin.FrameRosterStamp || json.Unmarshal(frame[1:], &stamp) != nil {
+		return admin.RosterStamp{}
+	}
+	return stamp
+}
+
 func parseFinalFrame(frame []byte) error {
 	var leader admin.Redirect
 	var reply wire.Error

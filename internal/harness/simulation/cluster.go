@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/event/simulated"
 	"holloway.example/rootcast/internal/server"
@@ -29,6 +30,8 @@ type brokerNode struct {
 	schedule *schedule
 	parents  []event.Endpoint
 	isRelay  bool
+	// roster is the contents of the broker's roster file.
+	roster *wire.Roster
 	// These belong to the current process.
 	instance *broker.Broker
 	servers  *server.Group
@@ -43,7 +46,7 @@ func (s *schedule) startCluster() {
 	initialCount := s.settings.VoterCount + s.settings.LearnerCount
 	machineCount := initialCount
 	if s.operator != nil {
-		machineCount += spareCount
+		machineCount += extraMachineCount
 	}
 	for index := range machineCount {
 		m := newMemberNode(s, fmt.Sprintf("member%d", index+1), index >= s.settings.VoterCount && index < initialCount)
@@ -92,6 +95,7 @@ func (b *brokerNode) startProcess() {
 	config.Parents, config.Server.Logger = b.parents, s.newLogger(b.name)
 	config.Server.Logger.Info("starting", "read_path", config.Server.ReadPath, "cache_bytes", config.CacheBytes,
 		"filter", config.FilterAnnouncements, "role", config.Role)
+	config.Name, config.Roster, config.OnRoster = b.name, b.roster, b.saveRoster
 	b.servers = new(server.Group)
 	config.Server.Group = b.servers
 	b.process = s.world.NewProcess(event.Peer{Role: event.RoleBroker, Name: b.name})

@@ -107,9 +107,9 @@ func (m *memberNode) buildConfig(process *simulated.Process) member.ReplicaConfi
 		Name: m.name, Random: s.newRandom(), Logger: s.newLogger(m.name), CheckpointLogBytes: s.settings.CheckpointLogBytes,
 		FS: m.disk.Mount(process), DataDirectory: dataDirectory, WitnessFS: m.witness.Mount(process), WitnessDirectory: witnessDirectory,
 		OnFatal:       func(err error) { s.addFailure("%s stopped: %v", m.name, err) },
-		ReadWallClock: s.world.ReadWallClock, Memory: &m.memory,
+		ReadWallClock: s.world.ReadWallClock, Memory: &m.memory, SpareDelay: s.settings.SpareDelay,
 	}
-	// A bootstrapped member's cluster file never lists the spare machines.
+	// A bootstrapped member's cluster file never lists the extra machines.
 	for index, peer := range s.members {
 		if m.installationCount > 0 || index < s.settings.VoterCount+s.settings.LearnerCount {
 			config.Members = append(config.Members, member.Peer{Name: peer.name, Address: peer.name, IsLearner: peer.isLearner})
@@ -191,6 +191,7 @@ func (m *memberNode) collectCounters() {
 	coverage["handover by a slow leader"] += int(counters.SlowLeaderHandovers.Load())
 	coverage["append held without congestion window"] += int(counters.AppendWaits.Load())
 	coverage["large commit dropped by a withdrawal"] += int(counters.WithdrawnCommits.Load())
+	coverage["spare promoted"] += int(counters.SparePromotions.Load())
 	coverage["rejoin"] += int(counters.Recoveries.Load())
 	coverage["suspension after a disk error"] += int(counters.DiskFailures.Load())
 }

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// spareCount machines start with empty disks, outside the membership.
-	spareCount           = 2
+	// extraMachineCount machines start with empty disks, outside the membership.
+	extraMachineCount    = 2
 	operatorReplyTimeout = time.Second
 	operatorMaxInterval  = 60 * time.Millisecond
 	// soleVoterDelay is the time from the healing until the operator resumes a rebooted sole voter.
@@ -35,6 +35,11 @@ type operator struct {
 	viewTime time.Duration
 	// uncertainNames holds the members whose abandoned removal may still be committed.
 	uncertainNames []string
+	// addedNames holds the machines that may have been added since their last removal.
+	addedNames []string
+	// denialCount numbers the requested denials, and confirmedDenials holds those that the store has confirmed.
+	denialCount      int
+	confirmedDenials []wire.Denial
 }
 
 // operation is a request that is repeated until it is complete, and then calls onComplete.
@@ -52,7 +57,7 @@ func newOperation(request admin.Request, onComplete func()) operation {
 }
 
 func (o *operator) start() {
-	o.loop = o.world.NewProcess(event.Peer{Role: event.RoleAdmin, Name: "operator"}).NewLoop()
+	o.loop = o.world.NewProcess(event.Peer{Role: event.RoleAdmin, Name: admin.AuthorityName}).NewLoop()
 	o.refreshView()
 }
 
@@ -68,7 +73,7 @@ func (o *operator) isCurrentMember(m *memberNode) bool {
 func (o *operator) chooseOperation() {
 	m := choose(o.random, o.members...)
 	otherVoters := slices.DeleteFunc(slices.Clone(o.view.Voters), func(name string) bool {
-		return name == m.name || slices.Contains(o.uncertainNames, name)
+		return name == m.name || name == o.view.Outgoing || slices.Contains(o.uncertainNames, name)
 	})
 	complete := func(event string) func() {
 		return func() {
@@ -76,10 +81,11 @@ func (o *operator) chooseOperation() {
 			o.chooseOperation()
 		}
 	}
-	add := newOperation(admin.AddRequest{Name: m.name, Address: m.name, IsLearner: o.drawChance(4)}, complete("member added"))
+	add := newOperation(o.drawAddRequest(m), complete("member added"))
 	switch {
 	case o.faults.isStopped:
 		o.refreshView()
+	case o.settings.SpareDelay > 0 && o.chooseSpareOperation(m, add, complete):
 	case slices.Contains(o.view.Learners, m.name) && !slices.Contains(o.uncertainNames, m.name) && o.drawChance(2):
 		// After a committed removal, this request would add a member whose disk was not emptied.
 		o.scheduleRequest(add)
@@ -87,17 +93,22 @@ func (o *operator) chooseOperation() {
 		// An abandoned addition may have been committed, so the disk is emptied only after a removal.
 		o.scheduleRemoval(m, func() {
 			m.reinstall()
+			o.addedNames = append(o.addedNames, m.name)
 			o.scheduleRequest(add)
 		})
-	case len(otherVoters) >= o.minVoterCount && !o.drawChance(4):
+	case len(otherVoters)-o.countLeavingSpares(m) >= o.minVoterCount && !o.drawChance(4):
 		o.scheduleRemoval(m, complete("member removed"))
 	default:
 		o.scheduleRequest(newOperation(admin.TransferRequest{To: m.name}, complete("leadership transferred")))
 	}
 }
 
+func (o *operator) markUncertain(name string) {
+	o.uncertainNames, o.addedNames = append(o.uncertainNames, name), slices.DeleteFunc(o.addedNames, func(added string) bool { return added == name })
+}
+
 func (o *operator) scheduleRemoval(m *memberNode, onComplete func()) {
-	o.uncertainNames = append(o.uncertainNames, m.name)
+	o.markUncertain(m.name)
 	o.scheduleRequest(newOperation(admin.RemoveRequest{Name: m.name}, func() {
 		o.uncertainNames = slices.DeleteFunc(o.uncertainNames, func(name string) bool { return name == m.name })
 		if o.faults.isStopped {

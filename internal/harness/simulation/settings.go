@@ -22,6 +22,8 @@ type settings struct {
 	Limits             statemachine.Limits
 	FirstLevel         statemachine.FeatureLevel
 	AnnounceInterval   time.Duration
+	// SpareDelay is zero unless the operator adds spares.
+	SpareDelay time.Duration
 	// ReadPaths holds the read paths from which each broker draws one.
 	ReadPaths                []server.ReadPath
 	AnnounceDelay, LinkDelay transport.Delay

@@ -78,6 +78,12 @@ func RunWithMembershipChanges(seed uint64, logOutput io.Writer) Result {
 	return runSchedule(seed, logOutput, variant{changesMembers: true})
 }
 
+// RunWithSpares is RunWithMembershipChanges, in which the operator also adds spares, replaces members and denies certificates.
+// A quarter of the schedules have the faults of a leaderChurn.
+func RunWithSpares(seed uint64, logOutput io.Writer) Result {
+	return runSchedule(seed, logOutput, variant{changesMembers: true, hasSpares: true, hasLeaderChurn: seed%8 >= 6})
+}
+
 // RunWithBursts is Run, with further clients that send bursts of commits and of wide reads.
 func RunWithBursts(seed uint64, logOutput io.Writer) Result {
 	return runSchedule(seed, logOutput, variant{hasBursts: true})
@@ -93,7 +99,7 @@ func RunWithSlowMachines(seed uint64, logOutput io.Writer) Result {
 	return runSchedule(seed, logOutput, variant{hasSlowMachines: true, changesMembers: seed%8 >= 6})
 }
 
-type variant struct{ changesMembers, hasBursts, hasLeaderChurn, hasSlowMachines, limitsMemory, forcesRecovery bool }
+type variant struct{ changesMembers, hasSpares, hasBursts, hasLeaderChurn, hasSlowMachines, limitsMemory, forcesRecovery bool }
 
 // runSchedule runs a schedule that ends with a rebooted sole voter twice: with a new witness, and with a forced recovery.
 func runSchedule(seed uint64, logOutput io.Writer, selected variant) Result {
@@ -116,6 +122,10 @@ func newSchedule(seed uint64, logOutput io.Writer, selected variant) *schedule {
 		s.settings.LearnerCount = 0
 		// A change takes several round trips under one leader.
 		s.settings.FaultDuration, s.settings.MaxFaultInterval = max(s.settings.FaultDuration, 8*time.Second), 2*s.settings.MaxFaultInterval
+	}
+	if selected.hasSpares {
+		s.operator.minVoterCount, s.settings.SpareDelay = 3, choose(s.random, 200*time.Millisecond, 600*time.Millisecond)
+		s.settings.MaxOutage = max(s.settings.MaxOutage, 3*time.Second)
 	}
 	if selected.hasSlowMachines {
 		s.settings.adaptToSlowMachines()
@@ -214,6 +224,9 @@ func (s *schedule) checkRecovery(selected variant) {
 	}
 	s.waitUntil("the final listing returns", timeout, s.load.isFinished)
 	s.waitUntil("all members have the same digest", timeout, s.hasConverged)
+	if selected.hasSpares {
+		s.waitUntil("every broker has the members and the denials", timeout, s.hasSpreadRoster)
+	}
 }
 
 func (s *schedule) waitUntil(description string, timeout time.Duration, condition func() bool) bool {

@@ -98,6 +98,10 @@ func TestMembershipChanges(t *testing.T) {
 		"member added", "member removed", "leadership transferred", "change refused", "fault: rolled-back disk", "fault: wiped disk")
 }
 
+func TestSpares(t *testing.T) {
+	checkSchedules(t, simulation.RunWithSpares, (*scheduleCount+9)/10, "spare promoted", "member replaced", "certificate denied", "member removed")
+}
+
 // About 2% of the schedules end with a rebooted sole voter, so the default seeds can lack one.
 func TestForcedRecoveryOfSoleVoter(t *testing.T) {
 	if testing.Short() {

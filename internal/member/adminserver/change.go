@@ -20,6 +20,7 @@ import (
 const (
 	probeTicks, probeChecksPerTick = base.RetryTicks, 10
 	waitingForCommit               = "the change to be committed"
+	waitingForSwap                 = "a replaced voter to be demoted"
 )
 
 // writeProbe is an empty entry that shows which disks work. In an idle store, a member whose disk hangs counts as caught up.
@@ -49,53 +50,69 @@ func newLagRefusal(format string, arguments ...any) error {
 	return kv.Errorf(kv.CodeConditionFailed, format, arguments...)
 }
 
+// changeRequester is an administrator's call, or the leader's spareMonitor.
+type changeRequester struct {
+	// admit reports whether advance may run. Otherwise it has ended the request.
+	admit     func() bool
+	isWaiting func() bool
+	advance   func(*changeStep) (waiting string, err error)
+	finish    func(admin.ChangeProgress, error)
+}
+
 // handleChange returns the handler that runs advance with the members' current status.
 func handleChange[Request admin.Request](advance func(*changeStep, Request) (waiting string, err error)) handler {
 	return handleOnLeader(func(s *Server, call *adminCall, request Request) {
-		s.CollectStatus(func(status kv.Status) {
-			s.evaluateChange(call, status, new(writeProbe), func(step *changeStep) (string, error) { return advance(step, request) })
-		})
+		s.serveChange(call, func(step *changeStep) (string, error) { return advance(step, request) })
 	})
 }
 
-// evaluateChange ends call with the result of advance, which it repeats for up to probeTicks while a probe is unacknowledged.
-func (s *Server) evaluateChange(call *adminCall, status kv.Status, probe *writeProbe, advance func(*changeStep) (string, error)) {
+func (s *Server) serveChange(call *adminCall, advance func(*changeStep) (string, error)) {
+	s.startEvaluation(changeRequester{
+		admit: func() bool { return s.admitRequest(call, &s.membershipFences, "") }, isWaiting: func() bool { return !call.isClosed }, advance: advance,
+		finish: func(progress admin.ChangeProgress, err error) {
+			if err != nil {
+				call.finish(err)
+			} else {
+				finishWithResult(call, progress)
+			}
+		},
+	})
+}
+
+func (s *Server) startEvaluation(requester changeRequester) {
+	s.CollectStatus(func(status kv.Status) { s.evaluateChange(requester, status, new(writeProbe)) })
+}
+
+// evaluateChange finishes with the result of advance, which it repeats for up to probeTicks while a probe is unacknowledged.
+func (s *Server) evaluateChange(requester changeRequester, status kv.Status, probe *writeProbe) {
 	node := s.Supervisor.Node
 	if node == nil || !node.PrepareChange() {
-		call.finish(base.ErrNoLeader)
+		requester.finish(admin.ChangeProgress{}, base.ErrNoLeader)
 		return
-	} else if !s.admitRequest(call, &s.membershipFences, "") {
+	} else if !requester.admit() {
 		return
 	}
 	step := newChangeStep(node, &s.Pipeline.Applied.Snapshot, status)
 	step.probe = probe
-	switch waiting, err := advance(step); {
-	case step.isProbing && !call.isClosed && s.TickCount < probe.tick+probeTicks:
-		s.Loop.NewTimer(func() { s.evaluateChange(call, status, probe, advance) }).Reset(s.Config.TickInterval / probeChecksPerTick)
-	case err != nil:
-		call.finish(err)
-	default:
-		finishWithResult(call, admin.ChangeProgress{
-			Waiting: waiting, Leader: s.Config.Name,
-			Voters: node.Members.ListNames(node.Members.ListVoters()), Learners: node.Members.ListNames(node.Members.ListLearners()),
-		})
+	waiting, err := requester.advance(step)
+	if step.isProbing && requester.isWaiting() && s.TickCount < probe.tick+probeTicks {
+		s.Loop.NewTimer(func() { s.evaluateChange(requester, status, probe) }).Reset(s.Config.TickInterval / probeChecksPerTick)
+		return
 	}
+	members := node.Members
+	requester.finish(admin.ChangeProgress{
+		Waiting: waiting, Leader: s.Config.Name, Outgoing: members.FindOutgoing().Name,
+		Voters: members.ListNames(members.ListVoters()), Learners: members.ListNames(members.ListLearners()), Spares: members.ListNames(members.ListSpares()),
+	}, err)
 }
 
 func newChangeStep(node *raftnode.Node, applied *statemachine.Snapshot, status kv.Status) *changeStep {
 	s := &changeStep{Node: node, applied: applied, status: status, matchIndexes: node.Changer.ListMatchIndexes()}
 	maps.DeleteFunc(s.matchIndexes, func(raftID, _ uint64) bool {
-		role := s.getRole(s.Members.FindID(raftID).Name)
+		role := s.findStatus(s.Members.FindID(raftID).Name).Role
 		return raftID != s.RaftID && role != kv.RoleFollower && role != kv.RoleLearner
 	})
 	return s
-}
-
-func (s *changeStep) getRole(name string) string {
-	if index := slices.IndexFunc(s.status.Members, func(member kv.MemberStatus) bool { return member.Name == name }); index >= 0 {
-		return s.status.Members[index].Role
-	}
-	return kv.RoleUnreachable
 }
 
 func (s *changeStep) isCaughtUp(member membership.Member) bool {
@@ -105,33 +122,51 @@ func (s *changeStep) isCaughtUp(member membership.Member) bool {
 
 // describeLag explains why member is not caught up.
 func (s *changeStep) describeLag(member membership.Member) string {
-	if role := s.getRole(member.Name); role == kv.RoleUnreachable || role == kv.RoleRecovering {
+	if role := s.findStatus(member.Name).Role; role == kv.RoleUnreachable || role == kv.RoleRecovering {
 		return fmt.Sprintf("%s is %s", member.Name, role)
 	}
 	return member.Name + " is behind"
 }
 
+func (s *changeStep) describeCatchUp(learner membership.Member) string {
+	return fmt.Sprintf("the learner at %s to start and catch up (%s)", learner.FindAddress(&s.Config), s.describeLag(learner))
+}
+
+// checkAddress accepts the zero Member.
+func (s *changeStep) checkAddress(member membership.Member, expected string) error {
+	if address := member.FindAddress(&s.Config); member.RaftID != 0 && address != expected {
+		return newChangeRefusal("member %q has address %q, not %q: remove it, and add it again with an empty data directory", member.Name, address, expected)
+	}
+	return nil
+}
+
 func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
 	member := s.Members.FindName(request.Name)
-	switch address := member.FindAddress(&s.Config); {
+	request.IsLearner = request.IsLearner || request.IsSpare
+	switch {
+	case request.IsSpare && s.checkRosterLevel() != nil:
+		return "", s.checkRosterLevel()
 	case member.RaftID == 0:
 		return s.addLearner(request)
-	case address != request.Address:
-		return "", newChangeRefusal("member %q has address %q, not %q: remove it, and add it again with an empty data directory",
-			member.Name, address, request.Address)
+	case s.checkAddress(member, request.Address) != nil:
+		return "", s.checkAddress(member, request.Address)
+	case member.IsOutgoing():
+		return waitingForSwap, nil
 	case member.IsVoter && request.IsLearner:
-		return "", newChangeRefusal("member %q is a voter: remove it, and add it again as a learner with an empty data directory", member.Name)
+		return "", newChangeRefusal("member %q is a voter: remove it, and add it again as a learner or a spare with an empty data directory", member.Name)
 	case member.IsVoter:
 		return s.pollDurableCommit(request.Name), nil
-	case !request.IsLearner && s.checkMemory(member.Name) != nil:
+	case request.IsLearner && request.IsSpare != member.IsSpare:
+		return s.setSpare(member, request.IsSpare)
+	case (!request.IsLearner || request.IsSpare) && s.checkMemory(member.Name) != nil:
 		return "", s.checkMemory(member.Name)
 	case !s.isCaughtUp(member):
-		return fmt.Sprintf("the learner at %s to start and catch up (%s)", address, s.describeLag(member)), nil
+		return s.describeCatchUp(member), nil
 	case request.IsLearner:
 		return s.pollDurableCommit(request.Name), nil
 	}
-	member.IsVoter = true
-	return s.startChange(raftpb.ConfChangeAddNode, member, s.Members.PutMember(member))
+	member.IsVoter, member.IsSpare = true, false
+	return s.startChange(raftpb.ConfChangeAddNode, member, s.Members.PutMembers(member))
 }
 
 func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {
@@ -146,8 +181,8 @@ func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {
 	case len(s.Members.List) >= base.MaxMemberCount:
 		return "", newChangeRefusal("member count is %d, which is the limit", len(s.Members.List))
 	}
-	learner := membership.Member{Name: request.Name, RaftID: s.Members.NextID, Address: request.Address}
-	return s.startChange(raftpb.ConfChangeAddLearnerNode, learner, s.Members.PutMember(learner))
+	learner := membership.Member{Name: request.Name, RaftID: s.Members.NextID, Address: request.Address, IsSpare: request.IsSpare}
+	return s.startChange(raftpb.ConfChangeAddLearnerNode, learner, s.Members.PutMembers(learner))
 }
 
 func (s *changeStep) removeMember(request admin.RemoveRequest) (string, error) {
@@ -170,8 +205,12 @@ func (s *changeStep) startChange(kind raftpb.ConfChangeType, subject membership.
 		return "", newChangeRefusal("the store is at feature level %d, and changing members needs level %d: run this release on every member first",
 			level, statemachine.LevelAdministration)
 	}
+	outgoing := s.Members.FindOutgoing()
+	if outgoing.RaftID != 0 && outgoing.RaftID != subject.RaftID {
+		return waitingForSwap, nil
+	}
 	if s.Changer.HasPendingChange() {
-		if s.Changer.Subject != subject.Name {
+		if s.Changer.Subject != subject.Name && s.Changer.Subject != "" {
 			return "", newChangeRefusal("a change of member %q is not committed yet: members change one at a time", s.Changer.Subject)
 		}
 		return waitingForCommit, nil

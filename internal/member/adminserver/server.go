@@ -30,6 +30,7 @@ type Server struct {
 	Inbox         *proposal.Inbox
 	Supervisor    *recovery.Supervisor
 	CollectStatus func(done func(kv.Status))
+	GetRoster     func() *wire.Roster
 
 	// pending holds the proposed commands by tag. hasPending keeps the apply worker from waking the loop while it is empty.
 	pending             map[uint64]pendingCommand
@@ -37,6 +38,7 @@ type Server struct {
 	leaderName          string
 	isSendingBackup     bool
 	nextMemoryCheckTick int
+	spares              spareMonitor
 
 	commandFences, membershipFences fenceTable
 	// termIndex is the statemachine.CommandTime.TermIndex of the term that began at termElectionTime.
@@ -62,7 +64,10 @@ var handlers = []handler{
 	handleOnAnyMember((*Server).serveBackup),
 	handleOnAnyMember((*Server).serveForce),
 	handleOnAnyMember((*Server).serveRestore),
+	handleOnLeader((*Server).serveRoster).allowSchedulers(),
+	handleOnLeader((*Server).serveDeny),
 	handleChange((*changeStep).addMember),
+	handleChange((*changeStep).replaceMember),
 	handleChange((*changeStep).removeMember),
 	handleChange((*changeStep).transferLeader),
 }
@@ -100,7 +105,7 @@ func handleOnLeader[Request admin.Request](serve func(*Server, *adminCall, Reque
 
 // Accept is the event.Acceptor for event.ServiceAdmin.
 func (s *Server) Accept(conn event.Conn, peer event.Peer) event.Handler {
-	accepted := &adminCall{conn: conn, peer: peer, connectTime: s.Loop.Now()}
+	accepted := &adminCall{conn: conn, peer: peer, connectTime: s.Loop.Now(), encodeStamp: s.encodeRosterStamp}
 	if handshaken, hasHandshake := conn.(event.HandshakeConn); hasHandshake {
 		accepted.connectTime = handshaken.GetConnectTime()
 	}
@@ -145,6 +150,8 @@ type adminCall struct {
 	connectTime time.Duration
 	// onFrame receives the next frame. After the request, it closes the connection unless the handler replaces it.
 	onFrame func(frame []byte)
+	// encodeStamp returns the frame that follows a successful reply, or nil.
+	encodeStamp func() []byte
 }
 
 // HandleFrame implements event.Handler.
@@ -169,6 +176,9 @@ func (a *adminCall) finish(err error) {
 		result = wire.NewError(err)
 	}
 	a.conn.Send(a.codec.Append(nil, result))
+	if stamp := a.encodeStamp(); err == nil && stamp != nil {
+		a.conn.Send(stamp)
+	}
 	a.close()
 }
 

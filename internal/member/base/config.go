@@ -12,11 +12,13 @@ import (
 
 	"holloway.example/rootcast/internal/member/storage"
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // Defaults of Config.
 const (
 	DefaultTickInterval             = 50 * time.Millisecond
+	DefaultSpareDelay               = time.Minute
 	DefaultCheckpointLogBytes       = 64 << 20
 	DefaultCheckpointBytesPerSecond = 64 << 20
 )
@@ -38,6 +40,8 @@ type Peer struct {
 	Address string
 	// IsLearner makes the member replicate and serve without voting.
 	IsLearner bool
+	// IsSpare implies IsLearner.
+	IsSpare bool
 }
 
 // Config configures a member.
@@ -48,6 +52,8 @@ type Config struct {
 	Members []Peer
 	// StoreGeneration is that of the cluster file. The member serves no lower one.
 	StoreGeneration uint64
+	// FileDenials holds those of the cluster file. The member passes them on in its roster, and does not log them.
+	FileDenials wire.Denials
 	// DialAddresses overrides, by name, the addresses at which this member dials its peers.
 	DialAddresses map[string]string
 
@@ -64,6 +70,8 @@ type Config struct {
 	Logger *slog.Logger
 	// OnFatal is called once, on the loop, after the member has stopped serving permanently.
 	OnFatal func(error)
+	// OnRoster, if set, receives each new roster, whose denials the process must enforce. It must not block.
+	OnRoster func(*wire.Roster)
 	// GetExpiry, if set, describes the member's credentials for its status.
 	GetExpiry func() kv.Expiry
 	// Memory defaults to UnlimitedMemory.
@@ -73,6 +81,8 @@ type Config struct {
 
 	// TickInterval is the heartbeat interval. The election timeout is 8 to 16 ticks.
 	TickInterval time.Duration
+	// SpareDelay is the time for which a voter must have been failing before this member, as the leader, promotes a spare.
+	SpareDelay time.Duration
 	// CheckpointLogBytes is the least log growth that triggers a checkpoint. A larger
 	// store waits longer. The in-memory log, log files, checkpoint parts and
 	// transfer chunks scale down with it, so a small value exercises every path.
@@ -108,6 +118,7 @@ func (c *Config) Resolve() error {
 	c.Memory = cmp.Or[Memory](c.Memory, UnlimitedMemory{})
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.TickInterval = cmp.Or(c.TickInterval, DefaultTickInterval)
+	c.SpareDelay = cmp.Or(c.SpareDelay, DefaultSpareDelay)
 	c.CheckpointLogBytes = cmp.Or(c.CheckpointLogBytes, DefaultCheckpointLogBytes)
 	c.CheckpointBytesPerSecond = cmp.Or(c.CheckpointBytesPerSecond, DefaultCheckpointBytesPerSecond)
 	return nil

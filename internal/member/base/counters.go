@@ -13,6 +13,8 @@ type Counters struct {
 	ProposedEntries, ProposedChanges, LogSyncs         atomic.Uint64
 	Checkpoints, SentCheckpoints, InstalledCheckpoints atomic.Uint64
 	DiskFailures, DigestMismatches, Recoveries         atomic.Uint64
+	// SparePromotions counts the promotions of spares that this member applied while it served.
+	SparePromotions atomic.Uint64
 	// SlowLeaderHandovers counts the handovers that this member started because it was slow.
 	SlowLeaderHandovers atomic.Uint64
 	// AppendWaits counts the times at which a lagging follower's next append had no congestion window.
@@ -40,6 +42,7 @@ func (c *Counters) Collect() map[string]uint64 {
 		"elections":             c.Elections.Load(),
 		"proposed_entries":      c.ProposedEntries.Load(),
 		"proposed_changes":      c.ProposedChanges.Load(),
+		"spare_promotions":      c.SparePromotions.Load(),
 		"log_syncs":             c.LogSyncs.Load(),
 		"checkpoints":           c.Checkpoints.Load(),
 		"sent_checkpoints":      c.SentCheckpoints.Load(),

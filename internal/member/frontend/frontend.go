@@ -117,6 +117,7 @@ func (s *Frontend) HealthChanged(health member.Health) {
 		s.updates.drainOncePerBatch()
 		previous := s.health
 		s.health, s.server.Head.Succession = health, health.Succession
+		s.server.SetRoster(health.Roster)
 		if health.LossCount != previous.LossCount || health.IsServing != previous.IsServing {
 			s.calls.failProposals(noDeadline, "the leader changed")
 			s.publishHead()

@@ -16,9 +16,10 @@ import (
 
 // The first byte of an encoded membership. Version 0 keeps the format that every release reads.
 const (
-	initialFormat = 1
-	changedFormat = 2
-	NewestFormat  = 3 // release 0.7.0 and 0.8.0 wrote it, with a list of stores for some members
+	initialFormat   = 1
+	changedFormat   = 2
+	storeListFormat = 3 // release 0.7.0 and 0.8.0 wrote it, with a list of stores for some members
+	NewestFormat    = 4 // has spares or denials, which need feature level 7
 )
 
 // Member is one element of a Set.
@@ -26,6 +27,8 @@ type Member struct {
 	Name    string
 	RaftID  uint64
 	IsVoter bool
+	// IsSpare makes a learner the successor of a failed voter. For a voter, see IsOutgoing.
+	IsSpare bool
 	// Address is empty if each member takes it from its own cluster file, as at version 0.
 	Address string
 }
@@ -34,6 +37,9 @@ type Member struct {
 func (m Member) FindAddress(config *base.Config) string {
 	return cmp.Or(m.Address, config.FindPeer(m.Name).Address)
 }
+
+// IsOutgoing reports whether m is a voter whose successor has been promoted. The next change of the voters takes its vote.
+func (m Member) IsOutgoing() bool { return m.IsVoter && m.IsSpare }
 
 // Set is the set of members after some number of changes. Version 0 comes from the cluster
 // file at bootstrap, and each later one from an entry of the log. Every checkpoint records it. It
@@ -45,13 +51,15 @@ type Set struct {
 	NextID uint64
 	// Position is that of the entry that created this version. It is zero within that entry.
 	Position rejoin.Position
+	// Denials refuses certificates of any role. Adding some is a change that keeps List.
+	Denials wire.Denials
 }
 
 // New returns version 0 for peers, which is in name order.
 func New(peers []base.Peer) Set {
 	m := Set{NextID: uint64(len(peers) + 1)}
 	for index, peer := range peers {
-		m.List = append(m.List, Member{Name: peer.Name, RaftID: uint64(index + 1), IsVoter: !peer.IsLearner})
+		m.List = append(m.List, Member{Name: peer.Name, RaftID: uint64(index + 1), IsVoter: !peer.IsLearner, IsSpare: peer.IsSpare})
 	}
 	return m
 }
@@ -59,7 +67,9 @@ func New(peers []base.Peer) Set {
 // Code implements wire.Layout.
 func (m *Set) Code(c *wire.Codec) {
 	format := uint8(initialFormat)
-	if m.Version > 0 {
+	if len(m.Denials) > 0 || slices.ContainsFunc(m.List, func(member Member) bool { return member.IsSpare }) {
+		format = NewestFormat
+	} else if m.Version > 0 {
 		format = changedFormat
 	}
 	wire.Uint(c, &format)
@@ -70,7 +80,9 @@ func (m *Set) Code(c *wire.Codec) {
 		if format >= changedFormat {
 			c.String(&member.Address)
 		}
-		if hasList := false; format == NewestFormat {
+		if format == NewestFormat {
+			c.Bool(&member.IsSpare)
+		} else if hasList := false; format == storeListFormat {
 			if c.Bool(&hasList); hasList {
 				c.SkipStoreList()
 			}
@@ -80,6 +92,9 @@ func (m *Set) Code(c *wire.Codec) {
 		for _, field := range [...]*uint64{&m.Version, &m.NextID, &m.Position.Term, &m.Position.Index} {
 			c.Uint64(field)
 		}
+	}
+	if format == NewestFormat {
+		m.Denials.Code(c)
 	}
 }
 
@@ -113,19 +128,37 @@ func DecodeChange(entry *raftpb.Entry) (*raftpb.ConfChange, Set, error) {
 	return change, next, err
 }
 
-// PutMember returns the next version, in which member replaces any member of its name.
-func (m Set) PutMember(member Member) Set {
-	next := m.RemoveMember(member.Name)
-	next.List, next.NextID = append(next.List, member), max(m.NextID, member.RaftID+1)
+// PutMembers returns the next version, in which each of members replaces any member of its name.
+func (m Set) PutMembers(members ...Member) Set {
+	next := m.createNext()
+	for _, member := range members {
+		next.List = next.RemoveMember(member.Name).List
+		next.List, next.NextID = append(next.List, member), max(next.NextID, member.RaftID+1)
+	}
 	slices.SortFunc(next.List, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
 	return next
 }
 
 // RemoveMember returns the next version, without the member called name.
 func (m Set) RemoveMember(name string) Set {
-	list := slices.DeleteFunc(slices.Clone(m.List), func(member Member) bool { return member.Name == name })
-	return Set{List: list, Version: m.Version + 1, NextID: m.NextID}
+	next := m.createNext()
+	next.List = slices.DeleteFunc(next.List, func(member Member) bool { return member.Name == name })
+	return next
 }
+
+// AddDenials returns the next version, and whether added denies any certificate that m accepts.
+func (m Set) AddDenials(added []wire.Denial) (next Set, hasChanged bool) {
+	next = m.createNext()
+	next.Denials, hasChanged = m.Denials.Merge(added)
+	return next, hasChanged
+}
+
+func (m Set) createNext() Set {
+	return Set{List: slices.Clone(m.List), Version: m.Version + 1, NextID: m.NextID, Denials: m.Denials}
+}
+
+// FindOutgoing returns the member that IsOutgoing, of which there is at most one, or the zero value.
+func (m Set) FindOutgoing() Member { return m.FindMember(Member.IsOutgoing) }
 
 // FindID returns the member with RaftID, or the zero value.
 func (m Set) FindID(raftID uint64) Member {
@@ -145,9 +178,9 @@ func (m Set) FindMember(isMatch func(Member) bool) Member {
 	return Member{}
 }
 
-func (m Set) listIDs(isVoter bool) (raftIDs []uint64) {
+func (m Set) listIDs(isMatch func(Member) bool) (raftIDs []uint64) {
 	for _, member := range m.List {
-		if member.IsVoter == isVoter {
+		if isMatch(member) {
 			raftIDs = append(raftIDs, member.RaftID)
 		}
 	}
@@ -155,10 +188,19 @@ func (m Set) listIDs(isVoter bool) (raftIDs []uint64) {
 }
 
 // ListVoters returns the Raft IDs of the voters.
-func (m Set) ListVoters() []uint64 { return m.listIDs(true) }
+func (m Set) ListVoters() []uint64 {
+	return m.listIDs(func(member Member) bool { return member.IsVoter })
+}
 
 // ListLearners returns the Raft IDs of the learners.
-func (m Set) ListLearners() []uint64 { return m.listIDs(false) }
+func (m Set) ListLearners() []uint64 {
+	return m.listIDs(func(member Member) bool { return !member.IsVoter })
+}
+
+// ListSpares returns the Raft IDs of the learners that are spares.
+func (m Set) ListSpares() []uint64 {
+	return m.listIDs(func(member Member) bool { return member.IsSpare && !member.IsVoter })
+}
 
 // ListNames returns the name of each of raftIDs.
 func (m Set) ListNames(raftIDs []uint64) (names []string) {

@@ -13,7 +13,7 @@ func TestMembershipEncoding(t *testing.T) {
 	if actual, expected := string(initial.Encode()), "\x01\x02\x01a\x01\x01\x01b\x02\x00"; actual != expected {
 		t.Errorf("version 0 is encoded as %q, expected the first release's %q", actual, expected)
 	}
-	changed := initial.PutMember(Member{Name: "c", RaftID: initial.NextID, Address: "host:1"}).RemoveMember("b")
+	changed := initial.PutMembers(Member{Name: "c", RaftID: initial.NextID, Address: "host:1"}).RemoveMember("b")
 	changed.Position = rejoin.Position{Term: 5, Index: 6}
 	if format := changed.Encode()[0]; format != 2 {
 		t.Errorf("a changed membership has format %d, expected 2, which earlier releases read", format)

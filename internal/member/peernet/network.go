@@ -96,6 +96,9 @@ func (p *Inbound) HandlePartialFrame(_, _ int) {
 // IsConnected reports whether the peer's control connection to this member is open.
 func (p *Peer) IsConnected() bool { return p.Inbound[ChannelControl] != nil }
 
+// IsReachable is IsConnected, but false for a paused peer. Its connection stays open, and only the pings on Control time out.
+func (p *Peer) IsReachable() bool { return p.IsConnected() && !p.Control.HasFailed }
+
 // recordInbound notes that the peer has dialed or pinged this process at tick.
 func (p *Peer) recordInbound(tick int) {
 	p.inboundExpiryTick, p.hasRefusedDuplicate = tick+silenceTicks, false

@@ -17,7 +17,7 @@ import (
 var errChangingVoters = kv.Errorf(kv.CodeUnavailable, "the commit group is changing its voters or its leader")
 
 // Changer passes membership changes through Raft, one at a time. A change is an EntryConfChange
-// for one member, whose context is the whole next membership. It takes effect when it is applied.
+// for at most one member, whose context is the whole next membership. It takes effect when it is applied.
 // journal/membership-changes.md explains the rules for two voters.
 type Changer struct {
 	*raftState
@@ -43,7 +43,7 @@ func (c *Changer) HasPendingChange() bool {
 // Raft would replace a second change by an empty entry, which the state machine takes for a new leader's.
 func (c *Changer) ProposeChange(kind raftpb.ConfChangeType, subject membership.Member, next membership.Set) error {
 	for index, member := range next.List {
-		if member.Address == "" {
+		if member.Address == "" && kind != raftpb.ConfChangeUpdateNode {
 			next.List[index].Address = c.Config.FindPeer(member.Name).Address
 		}
 	}

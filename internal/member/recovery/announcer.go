@@ -161,10 +161,12 @@ func (a *announcer) learnMembership(members membership.Set) {
 	if members.List == nil || a.known.IsConfirmed && members.Version <= a.known.Version {
 		return
 	}
+	members.Denials = nil // They can be too large for pings, so they travel only in the log.
 	a.known.Set, a.known.IsConfirmed = members, true
 	a.memberNames = strings.Join(members.ListNames(slices.Concat(members.ListVoters(), members.ListLearners())), " ")
 	a.Logger.Info("using a membership", "version", members.Version,
-		"voters", members.ListNames(members.ListVoters()), "learners", members.ListNames(members.ListLearners()))
+		"voters", members.ListNames(members.ListVoters()), "learners", members.ListNames(members.ListLearners()),
+		"spares", members.ListNames(members.ListSpares()))
 	if a.disk.Durable.IsProvisional() && !a.disk.IsBusy {
 		a.updateIdentity()
 	} else {

@@ -164,7 +164,7 @@ func (c *Collector) finishStatus(query *statusQuery) {
 		if !hasAnswered {
 			answer = kv.MemberStatus{Name: member.Name, Role: kv.RoleUnreachable}
 		}
-		answer.Address, answer.IsVoter = member.FindAddress(&c.Config), member.IsVoter
+		answer.Address, answer.IsVoter, answer.IsSpare = member.FindAddress(&c.Config), member.IsVoter, member.IsSpare && !member.IsVoter
 		status.Members = append(status.Members, answer)
 	}
 	markOtherStores(status.Members, own.LogEnd.StoreID)

@@ -1,6 +1,6 @@
 package admin
 
-// ChangeProgress is the leader's answer to an AddRequest, RemoveRequest or TransferRequest that it did not refuse.
+// ChangeProgress is the leader's answer to an AddRequest, ReplaceRequest, RemoveRequest or TransferRequest that it did not refuse.
 //
 // Each of those states a goal, and the leader takes at most one step towards it. The administrator repeats
 // the request until it is complete, so the leader keeps no state for it, and an interrupted command can run again.
@@ -11,6 +11,10 @@ type ChangeProgress struct {
 	Leader   string   `json:"leader"`
 	Voters   []string `json:"voters"`
 	Learners []string `json:"learners"`
+	// Spares is a subset of Learners.
+	Spares []string `json:"spares,omitempty"`
+	// Outgoing, unless empty, is one of Voters whose successor has been promoted.
+	Outgoing string `json:"outgoing,omitempty"`
 }
 
 // AddRequest adds a learner and, unless IsLearner, promotes it once it has caught up.
@@ -18,12 +22,24 @@ type AddRequest struct {
 	Name      string `json:"name"`
 	Address   string `json:"address"`
 	IsLearner bool   `json:"is_learner"`
+	// IsSpare implies IsLearner. The leader promotes a spare in place of a failed voter.
+	IsSpare bool `json:"is_spare,omitempty"`
 	// EarlierStores is ignored. The command of release 0.8.0 sends it to any member once a leader of that release has answered.
 	EarlierStores []uint64 `json:"earlier_stores,omitempty"`
 }
 
 // Kind implements Request.
 func (AddRequest) Kind() string { return "add-member" }
+
+// ReplaceRequest adds a learner unless Name is a member, gives it the role of OldName once it has caught up, and removes OldName.
+type ReplaceRequest struct {
+	OldName string `json:"old_name"`
+	Name    string `json:"name"`
+	Address string `json:"address"`
+}
+
+// Kind implements Request.
+func (ReplaceRequest) Kind() string { return "replace-member" }
 
 // RemoveRequest removes a voter or a learner.
 type RemoveRequest struct {

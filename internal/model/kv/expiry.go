@@ -6,6 +6,8 @@ import "time"
 type Expiry struct {
 	// Name is the node's.
 	Name string `json:"name"`
+	// Generation is the number by which denials tell the certificate from earlier ones of its name.
+	Generation uint32 `json:"generation,omitempty"`
 	// Certificate and Authority are when the node's certificate and its issuer's expire.
 	Certificate time.Time `json:"certificate_expiry"`
 	Authority   time.Time `json:"ca_expiry"`

@@ -52,9 +52,11 @@ type MemberStatus struct {
 	Role     string `json:"role"`
 	Version  uint64 `json:"version"`
 	RootHash string `json:"root_hash"`
-	// Address and IsVoter come from the replicated membership.
+	// Address, IsVoter and IsSpare come from the replicated membership.
 	Address string `json:"address,omitempty"`
 	IsVoter bool   `json:"voter"`
+	// IsSpare is set for a learner that the leader promotes in place of a failed voter.
+	IsSpare bool `json:"spare,omitempty"`
 	// SupportedFeatureLevel is the highest level of the member's release.
 	SupportedFeatureLevel uint32 `json:"supported_feature_level,omitempty"`
 	// SupportsForcedUpgrade is set from release 0.8.0. It is all that tells a member of that release from one of 0.7.0.

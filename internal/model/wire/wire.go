@@ -71,6 +71,9 @@ const (
 	TypeCountReply
 )
 
+// TypeRoster is the type of Roster.
+const TypeRoster Type = 60
+
 // Message is the content of a frame.
 type Message interface {
 	Layout

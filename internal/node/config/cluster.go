@@ -62,7 +62,10 @@ func (f *File) Resolve() (*Cluster, error) {
 	if fanout < 1 || fanout > MaxBrokerCount {
 		return nil, fmt.Errorf("fanout is %d: expected 1 to %d", fanout, MaxBrokerCount)
 	}
-	cluster := &Cluster{StoreID: kv.StoreID(storeID), StoreGeneration: f.StoreGeneration, Members: f.Members}
+	cluster := &Cluster{StoreID: kv.StoreID(storeID), StoreGeneration: f.StoreGeneration, Members: slices.Clone(f.Members)}
+	for index, member := range f.Members {
+		cluster.Members[index].IsLearner = member.IsLearner || member.IsSpare
+	}
 	if f.Quota != "" {
 		cluster.QuotaBytes, err = ParseQuota(f.Quota)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 
+	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/node/credentials"
 )
 
@@ -38,6 +39,16 @@ func (c *Cluster) LoadCredentials(path string) (*credentials.Credentials, error)
 		return nil, fmt.Errorf("credentials %q: %w", path, err)
 	}
 	return loaded, nil
+}
+
+// ListDenials returns those of the cluster file.
+func (c *Cluster) ListDenials() wire.Denials {
+	var listed []wire.Denial
+	for name, minGeneration := range c.denials {
+		listed = append(listed, wire.Denial{Name: name, MinGeneration: minGeneration})
+	}
+	denials, _ := wire.Denials{}.Merge(listed)
+	return denials
 }
 
 // HasDenial reports whether the cluster file denies any certificate of name.

@@ -44,6 +44,8 @@ type Member struct {
 	Name      string `toml:"name"`
 	Address   string `toml:"address"`
 	IsLearner bool   `toml:"learner,omitempty"`
+	// IsSpare makes the member a learner that can replace a failed voter. In a Cluster, IsLearner is then set too.
+	IsSpare bool `toml:"spare,omitempty"`
 }
 
 // BrokerRange describes one or more brokers.

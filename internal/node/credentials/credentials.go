@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
@@ -14,6 +15,7 @@ import (
 	"strings"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 )
 
@@ -25,9 +27,10 @@ type Credentials struct {
 	Generation uint32
 
 	// file holds the node's certificate, its issuer's, and during a rotation another authority's.
-	file    keyFile
-	roots   *x509.CertPool
-	denials Denials
+	file         keyFile
+	roots        *x509.CertPool
+	denials      Denials
+	storeDenials wire.Denials
 }
 
 // Denials maps a name, in lowercase, to the lowest generation of its certificates that is accepted.
@@ -98,10 +101,21 @@ func (c *Credentials) WithDenials(denials Denials) (*Credentials, error) {
 	return &restricted, denials.check(c.Identity, c.Generation)
 }
 
+// WithStoreDenials returns credentials that also refuse the peers that the store denies, in place of those from an earlier call.
+func (c *Credentials) WithStoreDenials(denials wire.Denials) *Credentials {
+	restricted := *c
+	restricted.storeDenials = denials
+	return &restricted
+}
+
 func (d Denials) check(identity event.Peer, generation uint32) error {
-	if minGeneration := d.GetMinGeneration(identity.Name); generation < minGeneration {
-		return fmt.Errorf("the cluster file denies the certificate of %s %q: its generation is %d, expected at least %d",
-			identity.Role, identity.Name, generation, minGeneration)
+	return checkGeneration("the cluster file", identity, generation, d.GetMinGeneration(identity.Name))
+}
+
+func checkGeneration(source string, identity event.Peer, generation, minGeneration uint32) error {
+	if generation < minGeneration {
+		return fmt.Errorf("%s denies the certificate of %s %q: its generation is %d, expected at least %d",
+			source, identity.Role, identity.Name, generation, minGeneration)
 	}
 	return nil
 }
@@ -115,7 +129,7 @@ func (c *Credentials) GetMemberAddress() string {
 func (c *Credentials) GetExpiry() kv.Expiry {
 	issuer := c.file.certificates[1]
 	return kv.Expiry{
-		Name: c.Identity.Name, Certificate: c.file.certificates[0].NotAfter, Authority: issuer.NotAfter,
+		Name: c.Identity.Name, Generation: c.Generation, Certificate: c.file.certificates[0].NotAfter, Authority: issuer.NotAfter,
 		AuthorityName: issuer.Subject.CommonName, TrustedAuthorityCount: len(c.file.certificates) - 1,
 	}
 }
@@ -163,7 +177,7 @@ func (c *Credentials) VerifyPeer(state tls.ConnectionState, role event.Role) (ev
 	case role != "" && peer.Role != role:
 		return peer, fmt.Errorf("the certificate of %q has role %q, expected %q", peer.Name, peer.Role, role)
 	}
-	return peer, c.denials.check(peer, generation)
+	return peer, cmp.Or(c.denials.check(peer, generation), checkGeneration("the store", peer, generation, c.storeDenials.GetMinGeneration(peer.Name)))
 }
 
 // parseIdentity reads the subject. Its serial number is the generation, and is absent in generation 0.

@@ -189,6 +189,8 @@ func (w metricWriter) addMemberMetrics(stats *member.Stats) {
 	w.addValue("member_raft_term", "The Raft term.", float64(stats.RaftTerm))
 	w.addValue("member_peers", "Other members.", float64(stats.PeerCount))
 	w.addValue("member_connected_peers", "Other members that are connected.", float64(stats.ConnectedPeerCount))
+	w.addValue("member_spares", "Spares in the membership.", float64(stats.SpareCount))
+	w.addValue("member_connected_spares", "Spares that are connected, or are this member.", float64(stats.ConnectedSpareCount))
 	w.addValue("member_commit_index", "The last log index that is known to be committed.", float64(stats.CommitIndex))
 	w.addValue("member_applied_index", "The last log index that was applied.", float64(stats.AppliedIndex))
 	w.addValue("member_apply_lag_seconds", "Age of the oldest committed entry that is not applied.", stats.ApplyLag.Seconds())

@@ -46,6 +46,8 @@
 // and a removal that leaves them is committed by both. Reserved epochs travel with all
 // messages, so whoever knows of change n+2 also knows every epoch that a quorum of n reserved.
 //
+// A voter may become a learner, with its Raft ID and its log, if that leaves at least three voters.
+//
 // A sole voter is its own quorum, so nothing shows that its disk is current. It recovers only by ForceRecover.
 //
 // # Generations

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/node/credentials"
+)
+
+// This file keeps the administrator's cluster file and credentials in step with the store's members. Each step is safe to repeat.
+
+// resolveMember returns the cluster file's entry for argument, which is NAME or NAME=HOST:PORT, or a new one for the second form.
+func resolveMember(cluster *config.Cluster, argument string) (member config.Member, isListed bool, err error) {
+	name, address, hasAddress := strings.Cut(argument, "=")
+	listed, err := cluster.FindMember(name)
+	switch {
+	case err != nil && !hasAddress:
+		return member, false, fmt.Errorf("%w: give its address, as in %s=HOST:PORT", err, name)
+	case err != nil:
+		return config.Member{Name: name, Address: address}, false, config.ValidateAddress(address)
+	case hasAddress && address != listed.Address:
+		return member, true, fmt.Errorf(`the cluster file lists member %q at %q, not %q: first run "rootcast member remove %[1]s --deny"`, name, listed.Address, address)
+	}
+	return *listed, true, nil
+}
+
+// prepareMember lists member in the cluster file, and issues its credentials.
+func prepareMember(command *cobra.Command, cluster *config.Cluster, member config.Member) error {
+	clusterFile := getClusterFile(command)
+	directory := config.CredentialsDirectory(clusterFile)
+	if _, err := credentials.LoadAuthority(directory); err != nil {
+		return err
+	}
+	if _, err := cluster.FindMember(member.Name); err != nil {
+		if err := config.SetMembers(clusterFile, append(slices.Clone(cluster.Members), member)); err != nil {
+			return err
+		}
+	}
+	cluster, err := config.Load(clusterFile)
+	if err != nil {
+		return err
+	}
+	if _, err = cluster.IssueCredentials(directory, config.IssueOptions{Names: []string{member.Name}}); err != nil {
+		return err
+	}
+	command.PrintErrf("Unless %s is running, copy %s and %s to it, and start it with an empty data directory.\n",
+		member.Name, clusterFile, credentials.Path(directory, member.Name))
+	return syncDirectories(directory, filepath.Dir(clusterFile))
+}
+
+// recordRoles gives the entries of the cluster file their roles in result, and drops that of retiredName. A restore and a forced recovery count its voters.
+// It keeps the entry of a learner that is not changedName, which may be on its way to become a voter.
+func recordRoles(command *cobra.Command, result adminclient.ChangeResult, changedName, retiredName string) {
+	clusterFile := getClusterFile(command)
+	cluster, err := config.Load(clusterFile)
+	if err == nil {
+		members := slices.DeleteFunc(slices.Clone(cluster.Members), func(member config.Member) bool { return member.Name == retiredName })
+		for index, member := range members {
+			isSpare := slices.Contains(result.Spares, member.Name)
+			if isSpare || member.Name == changedName || member.IsSpare && slices.Contains(result.Voters, member.Name) {
+				members[index].IsLearner, members[index].IsSpare = slices.Contains(result.Learners, member.Name), isSpare
+			}
+		}
+		err = config.SetMembers(clusterFile, members)
+	}
+	if err != nil {
+		command.PrintErrf("The store has changed, but the cluster file has not: %v\nEdit its members to match those below.\n", err)
+	}
+}
+
+// denyRemovedMember denies the certificates of name in the cluster file and in the store, and deletes its credentials.
+func denyRemovedMember(ctx context.Context, command *cobra.Command, name string) error {
+	clusterFile := getClusterFile(command)
+	directory := config.CredentialsDirectory(clusterFile)
+	cluster, err := config.Load(clusterFile)
+	if err != nil {
+		return err
+	}
+	undenied, err := cluster.ListUndeniedMembers(directory, []string{name})
+	if err == nil && len(undenied) > 0 {
+		err = config.DenyCertificates(clusterFile, directory, undenied)
+	}
+	if err == nil {
+		err = adminclient.DenyInStore(ctx, clusterFile, []string{name}, func(string) {})
+	}
+	if err != nil {
+		return fmt.Errorf("%s is not a member, but the store does not deny its certificates yet: %w", name, err)
+	}
+	if err := os.Remove(credentials.Path(directory, name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package adminclient
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/node/credentials"
+	"holloway.example/rootcast/internal/node/rosterfile"
+	"holloway.example/rootcast/internal/platform/event"
+)
+
+// rosterCache holds what the copies of a Client have learned from the store. It is safe for concurrent use.
+type rosterCache struct {
+	current atomic.Pointer[wire.Roster]
+	// file has no Path if nothing is saved.
+	file       rosterfile.File
+	fetchMutex sync.Mutex
+}
+
+// loadFile uses the roster beside credentialsFile. An edit of the members in the cluster file is a decision, so it overrides that roster.
+func (r *rosterCache) loadFile(cluster *config.Cluster, credentialsFile string) {
+	r.file = rosterfile.File{
+		Path:  strings.TrimSuffix(credentialsFile, filepath.Ext(credentialsFile)) + rosterfile.Extension,
+		Scope: fmt.Sprintf("%s %.8x", cluster.StoreID, sha256.Sum256(fmt.Append(nil, cluster.StoreGeneration, cluster.Members))),
+	}
+	saved, _ := r.file.Load() // The next reply replaces an unusable file.
+	r.current.Store(saved)
+}
+
+// listMembers returns the store's members as far as they are known. withFormer appends those that only the cluster file lists.
+func (c *Client) listMembers(withFormer bool) (members []config.Member) {
+	for _, learned := range c.roster.current.Load().ListMembers(c.cluster.StoreGeneration) {
+		var fileAddress string
+		if listed, err := c.cluster.FindMember(learned.Name); err == nil {
+			fileAddress = listed.Address
+		}
+		members = append(members, config.Member{Name: learned.Name, Address: learned.SelectAddress(fileAddress)})
+	}
+	if members != nil && !withFormer {
+		return members
+	}
+	for _, listed := range c.cluster.Members {
+		if !slices.Contains(members, config.Member{Name: listed.Name, Address: listed.Address}) {
+			members = append(members, listed)
+		}
+	}
+	return members
+}
+
+// followStamp fetches the roster from leader if stamp is ahead. It ignores failures, because each later reply repeats the stamp.
+func (c *Client) followStamp(ctx context.Context, leader config.Member, stamp admin.RosterStamp) {
+	known := c.roster.current.Load()
+	isAhead := stamp.Version > 0
+	if known != nil {
+		isAhead = known.IsBefore(stamp.Store, stamp.Generation, stamp.Version)
+	}
+	// The lock also stops the recursion.
+	if stamp.Store == 0 || !isAhead || !c.roster.fetchMutex.TryLock() {
+		return
+	}
+	defer c.roster.fetchMutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	fetched := new(wire.Roster)
+	if c.callMember(ctx, leader, admin.RosterRequest{}, decodeResult(fetched)) != nil {
+		return
+	}
+	merged := c.roster.current.Load().Merge(fetched)
+	c.roster.current.Store(merged)
+	if c.roster.file.Path != "" && merged != nil {
+		_ = c.roster.file.Save(merged) // In a read-only directory, each process learns again.
+	}
+}
+
+// ListMemberNames asks the leader. It fails unless the store's feature level allows spares, replacements and denials.
+func (c *Client) ListMemberNames(ctx context.Context) ([]string, error) {
+	roster := new(wire.Roster)
+	err := c.callLeader(ctx, admin.RosterRequest{}, decodeResult(roster))
+	if errors.Is(err, kv.ErrInvalidArgument) && !strings.Contains(err.Error(), admin.RosterLevelAdvice) {
+		err = fmt.Errorf("%s (%w)", admin.RosterLevelAdvice, err)
+	}
+	return wire.ListNames(roster.Members), err
+}
+
+// DenyInStore makes the store deny what the cluster file denies of names. It authenticates with the authority's key, so it works without
+// a valid admin.pem. It applies no denial to the members, because the leader may be among names.
+func DenyInStore(ctx context.Context, clusterFile string, names []string, reportWait WaitReporter) error {
+	cluster, err := config.Load(clusterFile)
+	if err != nil {
+		return err
+	}
+	authority, err := credentials.LoadAuthority(config.CredentialsDirectory(clusterFile))
+	if err != nil {
+		return err
+	}
+	issued, err := authority.Issue(admin.AuthorityName, event.RoleAdmin, 0)
+	if err != nil {
+		return err
+	}
+	c := New(cluster, issued)
+	if reports := c.collectReports(ctx); !slices.ContainsFunc(reports, func(report memberReport) bool { return report.err == nil }) {
+		return fmt.Errorf("no member answers (%s: %w)", reports[0].Name, reports[0].err)
+	}
+	if _, err := c.ListMemberNames(ctx); err != nil {
+		return err
+	}
+	var request admin.DenyRequest
+	denials := cluster.ListDenials()
+	for _, name := range names {
+		request.Denials = append(request.Denials, wire.Denial{Name: name, MinGeneration: denials.GetMinGeneration(name)})
+	}
+	_, err = c.completeChange(ctx, request, reportWait)
+	return err
+}

@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+const (
+	// AuthorityName is the name in the certificate that sends a DenyRequest. The holder of the authority's key issues it, and never saves it.
+	AuthorityName = "ca.key"
+	// RosterLevelAdvice ends the refusal of a request that a store with a member of release 0.8.0 cannot execute.
+	RosterLevelAdvice = "spares, replacements and denials in the store need feature level 7: first run release 0.9.0 or later on every member"
+)
+
+// RosterRequest makes the leader answer with a wire.Roster.
+type RosterRequest struct{}
+
+// Kind implements Request.
+func (RosterRequest) Kind() string { return "roster" }
+
+// RosterStamp has the fields of the leader's wire.Roster that order it.
+type RosterStamp struct {
+	Store      kv.StoreID `json:"store"`
+	Generation uint64     `json:"generation"`
+	Version    uint64     `json:"version"`
+}
+
+// DenyRequest adds denials to the store. It is answered with a ChangeProgress.
+type DenyRequest struct {
+	Denials []wire.Denial `json:"denials"`
+}
+
+// Kind implements Request.
+func (DenyRequest) Kind() string { return "deny-certificates" }
