@@ -37,6 +37,8 @@ type Options struct {
 	// Directory holds the data, credentials, sockets and logs. An existing store in it is kept.
 	Directory                        string
 	MemberCount, BrokerCount, Fanout int
+	// SpareCount members follow the MemberCount voters.
+	SpareCount int
 	// Quota is the quota of a new store, such as "16GiB".
 	Quota string
 	// AnnounceDelay and LinkDelay are the values of the broker flags of those names.

@@ -31,13 +31,16 @@ func (c *Cluster) prepareDirectory(options *Options) error {
 		previous = &config.Cluster{StoreID: config.NewStoreID()}
 	case err != nil:
 		return err
-	case len(previous.Members) != options.MemberCount:
+	case len(previous.Members) != options.MemberCount+options.SpareCount:
 		return fmt.Errorf("directory %q holds a store of %d members, not %d: use the same member count or another directory",
 			c.Directory, len(previous.Members), options.MemberCount)
 	}
 	file := &config.File{
 		Format: config.Format, StoreID: previous.StoreID.String(), StoreGeneration: previous.StoreGeneration,
 		Fanout: &options.Fanout, Quota: options.Quota,
+	}
+	for _, denial := range previous.ListDenials() {
+		file.Denials = append(file.Denials, config.Denial(denial))
 	}
 	if err := c.assignAddresses(file, options); err != nil {
 		return err
@@ -57,20 +60,25 @@ func (c *Cluster) prepareDirectory(options *Options) error {
 	if isNewStore {
 		return c.bootstrapStore(file, options.Binary)
 	}
-	if _, err := layout.IssueCredentials(config.CredentialsDirectory(c.ClusterFile), issueOptions); err != nil {
-		return err
+	// The store keeps its denials, so a denied node starts only with a new certificate.
+	directory, reissueOptions := config.CredentialsDirectory(c.ClusterFile), issueOptions
+	reissueOptions.Names = layout.ListDeniedNames(directory)
+	for _, selected := range []config.IssueOptions{issueOptions, reissueOptions} {
+		if _, err := layout.IssueCredentials(directory, selected); err != nil {
+			return err
+		}
 	}
 	return file.Save(c.ClusterFile)
 }
 
 // assignAddresses adds the nodes to file, with a reserved port for each member and relay.
 func (c *Cluster) assignAddresses(file *config.File, options *Options) error {
-	for number := 1; number <= options.MemberCount; number++ {
+	for number := 1; number <= options.MemberCount+options.SpareCount; number++ {
 		port, err := c.reservePort()
 		if err != nil {
 			return err
 		}
-		file.Members = append(file.Members, config.Member{Name: "member" + strconv.Itoa(number), Address: formatAddress(port)})
+		file.Members = append(file.Members, config.Member{Name: "member" + strconv.Itoa(number), Address: formatAddress(port), IsSpare: number > options.MemberCount})
 	}
 	newRange := func(first int) config.BrokerRange {
 		return config.BrokerRange{Names: fmt.Sprintf("broker[%d-%d]", first, options.BrokerCount)}

@@ -109,6 +109,7 @@ type Plan struct {
 	// Seed selects the workload, and the details of each fault.
 	Seed                             uint64
 	MemberCount, BrokerCount, Fanout int
+	SpareCount                       int
 	// MemberProcCount is the members' GOMAXPROCS, which sets their number of serving loops.
 	MemberProcCount int
 	MemberArguments []string
@@ -187,6 +188,26 @@ func NewSlowPlan(seed uint64, duration time.Duration) Plan {
 			{{Kind: LargeCommits, Target: Leader, Duration: 2*duration + 4*delay}},
 		},
 	}
+}
+
+// NewSparePlan is NewPlan with a spare, and with a sequence of faults that outlast the delay of its promotion.
+// It omits the faults that take every member for a voter.
+func NewSparePlan(seed uint64) Plan {
+	const spareDelay = time.Second
+	plan, random := NewPlan(seed), rand.New(rand.NewPCG(seed, 1))
+	plan.SpareCount, plan.MemberArguments = 1, append(plan.MemberArguments, fmt.Sprint("--spare-delay=", spareDelay))
+	plan.Sequences[0] = nil
+	for range 3 {
+		fault := Fault{
+			Kind: drawElement(random, []Kind{Kill, Pause, Isolate, BlockInput, Reboot, DamageDisk}), Target: drawElement(random, []Target{Leader, Follower}),
+			Delay: drawDuration(random, spareDelay), Duration: spareDelay + drawDuration(random, 2*spareDelay),
+		}
+		if fault.Kind == DamageDisk {
+			fault.Damage, fault.RemovesWitness = drawElement(random, damages), random.IntN(2) == 0
+		}
+		plan.Sequences[0] = append(plan.Sequences[0], fault)
+	}
+	return plan
 }
 
 func drawBrokerArguments(random *rand.Rand) []string {

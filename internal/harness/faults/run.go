@@ -140,7 +140,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	defer cancel()
 	r.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Binary: r.listBinaries(0, 1)[0], Directory: r.options.Directory,
-		MemberCount: r.plan.MemberCount, BrokerCount: r.plan.BrokerCount, Fanout: r.plan.Fanout,
+		MemberCount: r.plan.MemberCount, SpareCount: r.plan.SpareCount, BrokerCount: r.plan.BrokerCount, Fanout: r.plan.Fanout,
 		ExtraMemberArguments: r.plan.MemberArguments,
 		Environment: []string{
 			devcluster.RaceOptions, mutation.EnvironmentVariable + "=" + string(r.options.Mutation),
