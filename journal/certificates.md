@@ -17,6 +17,7 @@ also checked only the name of a parent or of an administrator's target, and not 
 A replicated list has four gaps. A member with an empty disk, and a broker that has just started, learn it from a peer,
 which can be the denied one. It cannot change without a majority, which a lost member may have cost. A stolen
 administrator's certificate could remove its own denial, or deny everyone else. A restore would bring denied certificates back.
+Release 0.9.0 replicates them in addition: see [roster.md](roster.md).
 
 ## What a denial names
 
