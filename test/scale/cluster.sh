@@ -1,77 +1,111 @@
 #!/usr/bin/env bash
 # Runs one machine's part of a benchmark on many machines. docs/scale.md has the order of the steps.
-# BIN has rootcast and rootcast-bench, CONFIG is the output of "prepare", STATE holds data, sockets and
-# process IDs, and OUTPUT receives logs and results. Further arguments go to the node or the generator.
 #
-#   prepare BIN CONFIG MEMBER_HOSTS RELAY_HOSTS LEAF_HOSTS LEAVES_PER_HOST    (lists are separated by spaces)
-#   start-member BIN CONFIG STATE OUTPUT HOST
-#   start-brokers BIN CONFIG STATE OUTPUT HOST
-#   generate BIN STATE OUTPUT_FILE GENERATOR_INDEX GENERATOR_COUNT
-#   stop STATE member|brokers
-#   print-usage STATE    (CPU seconds of the nodes, steal seconds, sent bytes and packets, TCP retransmissions)
+#   prepare MEMBER_HOSTS RELAY_HOSTS LEAF_HOSTS LEAVES_PER_HOST   Writes $CONFIG. Lists are separated by spaces.
+#                                  Relays are dedicated unless the first of their hosts also has leaves.
+#   start-member [FLAG...]
+#   start-brokers [FLAG...]        Starts this host's relay and leaves.
+#   generate NAME INDEX COUNT [FLAG...]   Runs generator INDEX of COUNT on this host's leaves.
+#   stop member|relay|leaves [SIGNAL]
+#   record                         Until it is killed, writes the CPU profiles and the usage of this host's nodes.
+#
+# $HOST is this machine's name or IP address. $BIN has rootcast and rootcast-bench, $STATE holds data, sockets and
+# process IDs, and $OUTPUT receives logs and results. Metrics and profiles are served without authentication.
 set -euo pipefail
 shopt -s nullglob
-readonly member_port=7400 relay_port=7401 metrics_port=7399
+: "${HOST:=$HOSTNAME}" "${BIN:=bin}" "${CONFIG:=config}" "${STATE:=state}" "${OUTPUT:=output}"
+# A node's name must not be an IP address.
+readonly host_name=${HOST//./_} member_port=7400 relay_port=7401 profile_seconds=10
+# A role's profiles are at the port after that of its metrics. Only the first leaf serves either.
+declare -rA metrics_ports=([member]=7390 [relay]=7392 [leaves]=7394)
+listen_host=0.0.0.0 profile_host=127.0.0.1
+[[ $HOST == *[a-z]* ]] || listen_host=$HOST profile_host=$HOST
 
 prepare() {
-  local bin=$1 config=$2 leaves_per_host=$6 host relay_count=0 arguments=()
-  for host in $3; do arguments+=(--member "$host=$host:$member_port"); done
+  local host relay_flag=--dedicated-relays relay_hosts arguments=()
+  read -ra relay_hosts <<<"$2"
+  for host in $1; do arguments+=(--member "${host//./_}=$host:$member_port"); done
   # The first brokers become the relays, and each host's leaves are spread over all of them.
-  for host in $4; do
-    arguments+=(--brokers "$host-0=$host:$relay_port")
-    relay_count=$((relay_count + 1))
-  done
-  for host in $5; do arguments+=(--brokers "$host-[1-$leaves_per_host]=$host:$((relay_port + 1))"); done
-  "$bin/rootcast" init --dir "$config" --fanout "$relay_count" "${arguments[@]}"
+  [[ " $3 " != *" ${relay_hosts[0]} "* ]] || relay_flag=--brokers arguments+=(--fanout "${#relay_hosts[@]}")
+  for host in "${relay_hosts[@]}"; do arguments+=("$relay_flag" "${host//./_}-0=$host:$relay_port"); done
+  for host in $3; do arguments+=(--brokers "${host//./_}-[1-$4]=$host:$((relay_port + 1))"); done
+  "$BIN/rootcast" init --dir "$CONFIG" "${arguments[@]}"
+}
+
+# start-node ROLE NAME COMMAND...
+start-node() {
+  local role=$1 name=$2 port=${metrics_ports[$1]} monitoring=(--metrics-address off)
+  [[ -s $STATE/$role.pids ]] || monitoring=(--metrics-address "$listen_host:$port" --pprof-address "$profile_host:$((port + 1))")
+  "$BIN/rootcast" "${@:3}" --cluster "$CONFIG/cluster.toml" --name "$name" "${monitoring[@]}" >>"$OUTPUT/$role.log" 2>&1 &
+  echo $! >>"$STATE/$role.pids"
 }
 
 start-member() {
-  local bin=$1 config=$2 state=$3 output=$4 host=$5
-  local node=(--cluster "$config/cluster.toml" --name "$host" --data-dir "$state/member")
-  mkdir -p "$state"
-  [[ -d $state/member ]] || "$bin/rootcast" member bootstrap "${node[@]}"
-  "$bin/rootcast" member run "${node[@]}" --listen-address "0.0.0.0:$member_port" --metrics-address "0.0.0.0:$metrics_port" "${@:6}" \
-    >>"$output/member.log" 2>&1 &
-  echo $! >"$state/member.pids"
+  [[ -d $STATE/member ]] || "$BIN/rootcast" member bootstrap --cluster "$CONFIG/cluster.toml" --name "$host_name" --data-dir "$STATE/member"
+  : >"$STATE/member.pids"
+  start-node member "$host_name" member run --data-dir "$STATE/member" "$@"
 }
 
 start-brokers() {
-  local bin=$1 config=$2 state=$3 output=$4 host=$5 credentials name
-  mkdir -p "$state"
-  for credentials in "$config/credentials/$host"-*.pem; do
-    name=$(basename "$credentials" .pem)
-    local role=(--metrics-address off)
-    [[ $name != "$host-0" ]] || role=(--listen-address "0.0.0.0:$relay_port" --metrics-address "0.0.0.0:$metrics_port")
-    "$bin/rootcast" broker --cluster "$config/cluster.toml" --name "$name" --socket "$state/$name.sock" "${role[@]}" "${@:6}" \
-      >>"$output/brokers.log" 2>&1 &
-    echo $! >>"$state/brokers.pids"
+  local credentials index
+  truncate --size 0 "$STATE"/{relay,leaves}.pids
+  for credentials in "$CONFIG/credentials/$host_name"-*.pem; do
+    index=${credentials##*-} index=${index%.pem}
+    if ((index == 0)); then
+      start-node relay "$host_name-0" broker --socket "$STATE/relay.sock" "$@"
+    else
+      start-node leaves "$host_name-$index" broker --socket "$STATE/leaf-$index.sock" "$@"
+    fi
   done
 }
 
 generate() {
-  "$1/rootcast-bench" run --endpoints "$2/*[0-9].sock" --output "$3" --generator-index "$4" --generator-count "$5" "${@:6}"
+  "$BIN/rootcast-bench" run --endpoints "$STATE/leaf-*[0-9].sock" --output-summary "$OUTPUT/$1.bin" \
+    --generator-index "$2" --generator-count "$3" "${@:4}" >"$OUTPUT/$1.log" 2>&1
 }
 
 stop() {
-  local pid_file=$1/$2.pids pid
-  [[ -f $pid_file ]] || return 0
-  xargs kill <"$pid_file" 2>/dev/null || true
+  local pid_file=$STATE/$1.pids pid
+  [[ -s $pid_file ]] || return 0
+  xargs kill -s "${2:-TERM}" <"$pid_file" 2>/dev/null || true
   while read -r pid; do
-    while [[ -e /proc/$pid/exe ]]; do sleep 0.05; done
+    while [[ -e /proc/$pid/exe ]]; do sleep 0.02; done
   done <"$pid_file"
-  rm "$pid_file"
+  : >"$pid_file"
 }
 
+# print-usage prints the Unix time, and totals: each role's CPU ticks and resident pages, the machine's
+# ticks, its IP bytes, and its TCP segments.
 print-usage() {
-  local ticks_per_second
-  ticks_per_second=$(getconf CLK_TCK)
-  cat /dev/null "$1"/*.pids | sed 's|.*|/proc/&/stat|' | xargs -r cat | awk -v t="$ticks_per_second" '{s += $14 + $15} END {printf "%.1f ", s / t}'
-  awk -v t="$ticks_per_second" '$1 == "cpu" {printf "%.1f ", $9 / t}' /proc/stat
-  awk '$1 == "IpExt:" && $2 ~ /^[0-9]/ {printf "%s ", $9}' /proc/net/netstat
-  awk '$1 == "Tcp:" && $2 ~ /^[0-9]/ {print $12, $13}' /proc/net/snmp
+  local role
+  printf 'time=%s' "$EPOCHREALTIME"
+  for role in "${!metrics_ports[@]}"; do
+    { sed 's|.*|/proc/&/stat|' "$STATE/$role.pids" | xargs -r cat || true; } 2>/dev/null |
+      awk -v role="$role" '{ticks += $14 + $15; pages += $24} END {if (NR) printf " %s_ticks=%d %s_pages=%d", role, ticks, role, pages}'
+  done
+  awk '$1 == "cpu" {printf " busy_ticks=%.0f steal_ticks=%s", $2 + $3 + $4 + $7 + $8, $9}
+    $1 == "MemAvailable:" {printf " available_kib=%s", $2}
+    $1 == "IpExt:" && $2 ~ /^[0-9]/ {printf " received_bytes=%s sent_bytes=%s", $8, $9}
+    $1 == "Tcp:" && $2 ~ /^[0-9]/ {print " received_segments=" $11, "sent_segments=" $12, "resent_segments=" $13}' \
+    /proc/stat /proc/meminfo /proc/net/netstat /proc/net/snmp
+}
+
+record() {
+  local role
+  while true; do
+    for role in "${!metrics_ports[@]}"; do
+      [[ ! -s $STATE/$role.pids ]] || curl --silent --fail --noproxy '*' --retry 1 --output "$OUTPUT/$role-$EPOCHSECONDS.pprof" \
+        "http://$profile_host:$((metrics_ports[$role] + 1))/debug/pprof/profile?seconds=$((profile_seconds - 1))" &
+    done
+    for _ in $(seq $((profile_seconds / 2))); do
+      print-usage >>"$OUTPUT/usage.log"
+      sleep 2
+    done
+  done
 }
 
 case "${1:-}" in
-  prepare | start-member | start-brokers | generate | stop | print-usage) "$@" ;;
+  prepare) "$@" ;;
+  start-member | start-brokers | generate | stop | record) mkdir -p "$STATE" "$OUTPUT"; "$@" ;;
   *) echo "unknown step '${1:-}': the first lines of $0 list the steps" >&2; exit 2 ;;
 esac

@@ -1,10 +1,11 @@
 // Command hops times the path of a handoff without a store: the same five network round trips and two local ones,
 // between processes that only forward. Beside a benchmark, it measures the share of the hosts and their network.
 //
-// Run it on every machine at once. On a broker's machine it prints each latency, in milliseconds.
+// Run it on every machine at once. On a broker's machine it prints each handoff's Unix time, and its latency in milliseconds.
 package main
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -16,10 +17,15 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
-// startMargin is the time by which the machines may differ in starting and in stopping.
-const startMargin = 3 * time.Second
+const (
+	// startMargin is the time by which the machines may differ in starting and in stopping.
+	startMargin = 10 * time.Second
+	dialPeriod  = 100 * time.Millisecond
+)
 
 // Route is the remainder of a request's path.
 type Route struct {
@@ -76,7 +82,7 @@ func (f *Forwarder) printHandoffLatency(scheduledTime time.Time) {
 	if err := errors.Join(f.Forward(commit, nil), f.Forward(read, nil)); err != nil {
 		log.Fatal(err)
 	}
-	fmt.Printf("%.1f\n", time.Since(scheduledTime).Seconds()*1000)
+	fmt.Printf("%d %.1f\n", scheduledTime.Unix(), time.Since(scheduledTime).Seconds()*1000)
 }
 
 func main() {
@@ -94,16 +100,25 @@ func main() {
 		log.Fatalf("-members must not be empty, and it or -brokers must contain -host %q", *ownHost)
 	}
 	for _, host := range hosts {
-		forwarder.getClients = append(forwarder.getClients, sync.OnceValues(func() (*rpc.Client, error) {
-			return rpc.Dial("tcp", net.JoinHostPort(host, *port))
+		forwarder.getClients = append(forwarder.getClients, sync.OnceValues(func() (client *rpc.Client, err error) {
+			ctx, cancel := context.WithTimeout(context.Background(), startMargin)
+			defer cancel()
+			err = poll.Until(ctx, dialPeriod, func() (err error) {
+				client, err = rpc.Dial("tcp", net.JoinHostPort(host, *port))
+				return err
+			})
+			return client, err
 		}))
 	}
-	listener, err := net.Listen("tcp", ":"+*port)
+	listenHost := ""
+	if net.ParseIP(*ownHost) != nil {
+		listenHost = *ownHost
+	}
+	listener, err := net.Listen("tcp", net.JoinHostPort(listenHost, *port))
 	if err = errors.Join(err, rpc.Register(forwarder)); err != nil {
 		log.Fatal(err)
 	}
 	go rpc.Accept(listener)
-	time.Sleep(startMargin)
 	for _, getClient := range forwarder.getClients {
 		if _, err := getClient(); err != nil {
 			log.Fatal(err)
