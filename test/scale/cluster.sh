@@ -68,8 +68,9 @@ stop() {
   local pid_file=$STATE/$1.pids pid
   [[ -s $pid_file ]] || return 0
   xargs kill -s "${2:-TERM}" <"$pid_file" 2>/dev/null || true
+  # A zombie's sockets stay open until its last thread has exited.
   while read -r pid; do
-    while [[ -e /proc/$pid/exe ]]; do sleep 0.02; done
+    while compgen -G "/proc/$pid/task/*/fd/*" >/dev/null; do sleep 0.02; done
   done <"$pid_file"
   : >"$pid_file"
 }
