@@ -121,8 +121,8 @@ func (g *generator) runLargeJob(ctx context.Context, runAttempt func(job *largeJ
 			if err != nil {
 				return err
 			}
-			g.logger.Info("exchanged addresses", "started", result.Started, "published", result.Published, "released", result.Released,
-				"read", result.Read, "deleted", result.Deleted, "failed", result.HasFailed)
+			g.logger.Info("exchanged addresses", "started", result.Started, "published", result.Published, "completed", result.Completed,
+				"released", result.Released, "read", result.Read, "deleted", result.Deleted, "failed", result.HasFailed)
 			g.result.Exchanges = append(g.result.Exchanges, result)
 		}
 		return nil

@@ -108,6 +108,7 @@ func (e exchange) runCallers(r *request, sessions []*session) exchangeOutcome {
 			outcome.Released[index] = version
 		}
 		own.Released = child.callStart.Sub(r.scheduled)
+		own.Completed = own.Released
 		return version != 0 && e.readAddresses(child, participant, caller, version)
 	})
 	for _, own := range times {

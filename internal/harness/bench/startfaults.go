@@ -106,7 +106,7 @@ func (r *startFaultRun) measureStartFault(ctx context.Context, name string) erro
 		return r.measureRestart(ctx, description, r.cluster.Members())
 	}
 	if err == nil {
-		r.logger.Info("exchanged addresses through a fault", "published", times.Published, "released", times.Released, "read", times.Read)
+		r.logger.Info("exchanged addresses through a fault", "published", times.Published, "completed", times.Completed, "released", times.Released, "read", times.Read)
 		r.recordFaultCost(times.Read-r.healthy.Read, times.HasFailed)
 		_, err = r.waitForHealthyMember(ctx, kv.RoleLeader)
 	}

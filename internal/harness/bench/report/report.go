@@ -127,6 +127,8 @@ func (f *Findings) Add(other Findings) {
 // A step that the mode cannot observe has 0. A rank has started when it makes its first call.
 type Exchange struct {
 	Started, Published, Released, Read, Deleted time.Duration
+	// Completed is when the first rank was released. The last one may wait for a core behind the reads of the others.
+	Completed time.Duration
 	// Deletion is the duration of that call alone.
 	Deletion  time.Duration
 	HasFailed bool
@@ -137,13 +139,13 @@ func (e *Exchange) Extend(other Exchange) {
 	*e = Exchange{
 		Started: max(e.Started, other.Started), Published: max(e.Published, other.Published), Released: max(e.Released, other.Released),
 		Read: max(e.Read, other.Read), Deleted: max(e.Deleted, other.Deleted), Deletion: max(e.Deletion, other.Deletion),
-		HasFailed: e.HasFailed || other.HasFailed,
+		Completed: min(cmp.Or(e.Completed, other.Completed), cmp.Or(other.Completed, e.Completed)), HasFailed: e.HasFailed || other.HasFailed,
 	}
 }
 
 // Delay adds offset to the time of each of the ranks' steps that was observed.
 func (e *Exchange) Delay(offset time.Duration) {
-	for _, step := range []*time.Duration{&e.Started, &e.Published, &e.Released, &e.Read} {
+	for _, step := range []*time.Duration{&e.Started, &e.Published, &e.Completed, &e.Released, &e.Read} {
 		if *step != 0 {
 			*step += offset
 		}

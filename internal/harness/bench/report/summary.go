@@ -102,6 +102,7 @@ type Summary struct {
 	ExchangeMaxSeconds      float64 `json:"exchange_max_s,omitempty"`
 	ExchangeStartSeconds    float64 `json:"exchange_started_s,omitempty"`
 	ExchangePublishSeconds  float64 `json:"exchange_published_s,omitempty"`
+	ExchangeCompleteSeconds float64 `json:"exchange_completed_s,omitempty"`
 	ExchangeReleaseSeconds  float64 `json:"exchange_released_s,omitempty"`
 	ExchangeReadSeconds     float64 `json:"exchange_read_s,omitempty"`
 	ExchangeDeletionSeconds float64 `json:"exchange_deletion_s,omitempty"`
@@ -274,6 +275,7 @@ func (r *Report) summarizeExchanges(summary *Summary) {
 	summary.ExchangeCount = len(totals)
 	summary.ExchangeSeconds, summary.ExchangeMaxSeconds = totals[middle], slices.Max(totals)
 	summary.ExchangePublishSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Published })[middle]
+	summary.ExchangeCompleteSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Completed })[middle]
 	summary.ExchangeReleaseSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Released })[middle]
 	summary.ExchangeReadSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Read })[middle]
 	summary.ExchangeStartSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Started })[middle]

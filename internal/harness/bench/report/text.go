@@ -44,6 +44,7 @@ func (s *Summary) String() string {
 			FormatFigure(s.ExchangeSeconds), FormatFigure(s.ExchangeMaxSeconds), s.RankCount, s.ExchangeMode, *s.RankFailedCount)
 		addOptional("  started", "after %s s", s.ExchangeStartSeconds)
 		addOptional("  published", "after %s s", s.ExchangePublishSeconds)
+		addOptional("  completed", "after %s s", s.ExchangeCompleteSeconds)
 		addOptional("  released", "after %s s", s.ExchangeReleaseSeconds)
 		addOptional("  read", "after %s s", s.ExchangeReadSeconds)
 		addOptional("  deletion", "took %s s", s.ExchangeDeletionSeconds)
