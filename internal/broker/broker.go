@@ -109,7 +109,7 @@ func New(loop event.Loop, config Config) *Broker {
 	b.server.SetRoster(config.Roster)
 	b.upstream = upstream.New(loop, config.buildUpstreamConfig(), b.server.Head, b.server.Background, upstream.Callbacks{
 		AdoptParent: b.adoptParent, AdoptRoster: b.adoptRoster, ApplyAnnouncement: b.applyAnnouncement,
-		SetCommitsPaused: parts.window.SetPaused, AnswerSurvey: b.server.AnswerSurvey,
+		SetCommitsPaused: parts.setPaused, AnswerSurvey: b.server.AnswerSurvey,
 	})
 	parts.Entries = fetch.NewEntries(loop, b.server.Head, b.upstream, &b.counters)
 	parts.SetCache(entries)
@@ -118,6 +118,7 @@ func New(loop event.Loop, config Config) *Broker {
 	parts.forwarder = forwarder{upstream: b.upstream, getExpiry: config.GetExpiry}
 	parts.Puller = fetch.NewPuller(loop, b.server.Head, b.server.Waiters.GetLowestVersion, parts.sendPull)
 	parts.commitTable = commitTable{loop: loop, upstream: b.upstream, commits: map[xxh3.Uint128]*forwardedCommit{}}
+	parts.spacingTimer = loop.NewTimer(parts.burstWindow.EndSpacing)
 	parts.Runner = survey.Runner{Loop: loop, LoadTopology: config.LoadTopology, QueryStatus: parts.CollectStatus}
 	b.divideSpareBytes()
 	b.configureWindows()

@@ -38,10 +38,12 @@ var (
 type commitTable struct {
 	loop     event.Loop
 	upstream *upstream.Upstream
-	// isPaced is set if window applies.
-	isPaced   bool
-	window    flow.Window
-	hedgeGate flow.HedgeGate
+	// isPaced is set if the windows apply: burstWindow to merged commits, and window to the other small ones.
+	isPaced      bool
+	window       flow.Window
+	burstWindow  flow.BurstWindow
+	spacingTimer event.Timer
+	hedgeGate    flow.HedgeGate
 	// commits holds the open calls by the hash of their bodies. The links' limits bound it.
 	commits map[xxh3.Uint128]*forwardedCommit
 	// hedgeableBytes is the total size of their copied bodies.
@@ -49,10 +51,10 @@ type commitTable struct {
 	pacedCount, wonHedgeCount uint64
 }
 
-// commitAttempt is one call of Commit. It holds cost in the window from startTime on, and the hedge gate times it if isSampled.
+// commitAttempt is one call of Commit. It holds cost in the windows from startTime on, and the hedge gate times it if isSampled.
 type commitAttempt struct {
 	done      func(*wire.CommitReply, error)
-	cost      int
+	cost      commitCost
 	startTime time.Duration
 	isSampled bool
 }
@@ -74,37 +76,74 @@ type forwardedCommit struct {
 	commitAttempt
 }
 
-// measureCost returns zero for a commit that the window does not apply to. The leader paces large ones.
-func (t *commitTable) measureCost(message *wire.Commit) int {
-	if !t.isPaced || len(message.Body) > wire.MaxSmallCommitBytes {
-		return 0
+// commitCost is zero for a commit that no window applies to. The leader paces large ones.
+type commitCost struct {
+	unitCount int
+	// mergedBytes is zero unless the commit is merged.
+	mergedBytes int
+}
+
+func (t *commitTable) measureCost(body []byte) (cost commitCost) {
+	if t.isPaced && len(body) <= wire.MaxSmallCommitBytes {
+		if cost.unitCount = 1 + len(body)/commitUnitBytes; wire.IsMergedBody(body) {
+			cost.mergedBytes = len(body)
+		}
 	}
-	return 1 + len(message.Body)/commitUnitBytes
+	return cost
+}
+
+func (t *commitTable) setPaused(isPaused bool) {
+	t.window.SetPaused(isPaused)
+	t.burstWindow.SetPaused(isPaused)
 }
 
 // PaceCommit implements server.BrokerBackend.
 func (t *commitTable) PaceCommit(r *server.Request, message *wire.Commit, forward func(*server.Request, *wire.Commit)) {
-	switch cost := t.measureCost(message); {
-	case r.IsHedge() && (t.window.IsFull() || t.hedgeGate.IsLate(t.loop.TurnTime())):
+	cost, isFull, queue := t.measureCost(message.Body), t.window.IsFull(), &t.window.Queue
+	if cost.mergedBytes > 0 {
+		isFull, queue = t.burstWindow.IsFull(), &t.burstWindow.Queue
+	}
+	switch {
+	case r.IsHedge() && (isFull || t.hedgeGate.IsLate(t.loop.TurnTime())):
 		r.Fail(errUselessHedge)
-	case cost > 0 && t.window.IsFull():
+	case cost.unitCount > 0 && isFull:
 		message.Body = bytes.Clone(message.Body) // It aliases the connection's read buffer.
 		r.ChargeCommitBody()
 		user, key := wire.ScanCommit(message.Body)
 		t.pacedCount++
-		t.window.Queue.Push(cmp.Or(r.GetRestrictedUser(), user), key, cost, r.Postpone(func() { forward(r, message) }))
+		queue.Push(cmp.Or(r.GetRestrictedUser(), user), key, cost.unitCount, r.Postpone(func() { forward(r, message) }))
 	default:
 		forward(r, message)
 	}
 }
 
+func (t *commitTable) startAttempt(body []byte, done func(*wire.CommitReply, error)) commitAttempt {
+	attempt := commitAttempt{done: done, cost: t.measureCost(body), startTime: t.loop.TurnTime()}
+	if attempt.cost.mergedBytes > 0 {
+		t.burstWindow.StartRequest(attempt.cost.mergedBytes, attempt.startTime)
+	} else if attempt.cost.unitCount > 0 {
+		attempt.isSampled = t.hedgeGate.StartSample(attempt.startTime)
+		t.window.StartRequest(attempt.cost.unitCount)
+	}
+	return attempt
+}
+
 func (t *commitTable) finishAttempt(attempt commitAttempt, reply *wire.CommitReply, err error) {
 	attempt.done(reply, err)
-	if attempt.isSampled {
-		t.hedgeGate.FinishSample(t.loop.TurnTime(), err)
+	if attempt.cost.unitCount == 0 {
+		return
 	}
-	if attempt.cost > 0 {
-		t.window.FinishRequest(attempt.cost, attempt.startTime, t.loop.TurnTime(), err)
+	now := t.loop.TurnTime()
+	if attempt.isSampled {
+		t.hedgeGate.FinishSample(now, err)
+	}
+	if err == nil {
+		t.burstWindow.ObserveLatency(now-attempt.startTime, now)
+	}
+	if attempt.cost.mergedBytes == 0 {
+		t.window.FinishRequest(attempt.cost.unitCount, attempt.startTime, now, err)
+	} else if spacing := t.burstWindow.FinishRequest(attempt.cost.mergedBytes, attempt.startTime, now, err); spacing > 0 {
+		t.spacingTimer.Reset(spacing)
 	}
 }
 
@@ -114,9 +153,7 @@ func (t *commitTable) finishAttempt(attempt commitAttempt, reply *wire.CommitRep
 // it would multiply the load of a leader that is already behind (journal/scale.md). Whatever
 // can lose the earlier attempt, such as a closed link or a new leader, also fails that call.
 func (t *commitTable) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) (withdraw func()) {
-	attempt := commitAttempt{done: done, cost: t.measureCost(message), startTime: t.loop.TurnTime()}
-	attempt.isSampled = attempt.cost > 0 && t.hedgeGate.StartSample(attempt.startTime)
-	t.window.StartRequest(attempt.cost)
+	attempt := t.startAttempt(message.Body, done)
 	// The body contains the commit's random ID, and is the same in every attempt.
 	bodyHash, selected := xxh3.Hash128(message.Body), t.selectCommitLink(len(message.Body))
 	if len(message.BodySuffix) > 0 {
@@ -133,7 +170,8 @@ func (t *commitTable) Commit(message *wire.Commit, done func(*wire.CommitReply, 
 	var sendTime time.Duration
 	// Only a relay has an alternative: every path through the members ends at the leader.
 	hasAlternative := selected != nil && selected == t.upstream.Parent() && selected.IsToRelay()
-	if hasAlternative && t.hedgeableBytes+len(message.Body) <= maxHedgeableBytes {
+	// A merged commit is late whenever its job starts, because it waits in the relay's window.
+	if hasAlternative && t.hedgeableBytes+len(message.Body) <= maxHedgeableBytes && !wire.IsMergedBody(message.Body) {
 		sendTime, forwarded.body = t.loop.Now(), slices.Concat(message.Body, message.BodySuffix)
 		t.hedgeableBytes += len(forwarded.body)
 		t.upstream.CommitHedger.AddCandidate(forwarded, 0, sendTime)

@@ -42,6 +42,15 @@ const (
 	leafFetchRatio = 4
 )
 
+const (
+	// minBurstBytes is the sum of all brokers' least windows of merged commits: about 8 ms of a member's work, or 15 ms of the leader's output at 200 MB/s.
+	minBurstBytes = 768 << 10
+	// Fewer senders than minBurstSenderCount reach that sum in a few round trips.
+	minBurstSenderCount = 8
+	// minWindowUnitBytes converts Config.MinCommitWindow.
+	minWindowUnitBytes = 64
+)
+
 // configureWindows applies the broker's role. Requests in flight and queued ones stay.
 func (b *Broker) configureWindows() {
 	minLimit, fetchRatio := leafCommitWindow, leafFetchRatio
@@ -54,6 +63,7 @@ func (b *Broker) configureWindows() {
 	commits := &b.backend.commitTable
 	commits.isPaced = b.config.Role == role.TopRelay || b.config.Role == role.TopLeaf
 	commits.window.SetMinLimit(minLimit)
+	commits.burstWindow.MinLimitBytes = cmp.Or(b.config.MinCommitWindow*minWindowUnitBytes, minBurstBytes/max(b.config.MemberChildCount, minBurstSenderCount))
 	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), minLimit*fetchRatio)
 }
 
@@ -76,8 +86,8 @@ func (b *Broker) Reconfigure(config Config) {
 		*b.nodes = *nodes
 		b.backend.SetCache(entries)
 		b.divideSpareBytes()
-		b.configureWindows()
 	}
+	b.configureWindows()
 	b.upstream.Reconfigure(config.buildUpstreamConfig())
 }
 

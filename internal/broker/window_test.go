@@ -10,6 +10,7 @@ import (
 	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/transport"
 )
 
@@ -70,6 +71,31 @@ func TestCommitPassesAnotherJobsBurstAtLeaf(t *testing.T) {
 	member.loop.Post(func() { member.finishCommit(&wire.CommitReply{Version: 1}, nil) })
 	if w.Run(windowTestDelay); member.commitCount != 26 || !slices.Contains(member.commitBodies, string(other.Body)) {
 		t.Errorf("%d commits were forwarded, expected 26 with that of the other job", member.commitCount)
+	}
+}
+
+func TestMergedCommitsHaveTheirOwnWindow(t *testing.T) {
+	const mergedCount = 5
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("relay", broker.Config{Role: role.TopRelay, MemberChildCount: 110}, "member")
+	leaf := w.dial("relay", event.Peer{Role: event.RoleBroker, Name: "leaf"})
+	leaf.conn.Send(leaf.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	for index := range mergedCount {
+		body := wire.CommitBody{ID: wire.NewGroupID(1, uint64(index+1)), Txn: wire.NewMergedTxn("jobs/large/start", make([]byte, 28<<10))}
+		leaf.send(&wire.Commit{Timeout: time.Minute, Body: new(wire.Codec).Append(nil, &body)})
+	}
+	for expectedCount := 1; expectedCount < mergedCount; expectedCount++ {
+		if w.Run(200 * time.Millisecond); member.commitCount != expectedCount {
+			t.Fatalf("%d merged commits were forwarded, expected %d", member.commitCount, expectedCount)
+		}
+		member.loop.Post(func() { member.finishCommit(&wire.CommitReply{Version: 1}, nil) })
+	}
+	w.Run(200 * time.Millisecond)
+	other := makeKeyCommit(0, "jobs/small/0/address")
+	leaf.send(other)
+	if w.Run(windowTestDelay); !slices.Contains(member.commitBodies, string(other.Body)) {
+		t.Error("the other job's commit waited behind a merged commit")
 	}
 }
 

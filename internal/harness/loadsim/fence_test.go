@@ -21,6 +21,7 @@ var (
 	fenceRankCount  = flag.Int("ranks", 84, "ranks on each leaf in BenchmarkFence")
 	fenceSpread     = flag.Duration("spread", 100*time.Millisecond, "time over which the ranks of BenchmarkFence start")
 	fenceLinkRate   = flag.Float64("link-rate", 1250e6, "bytes a second of each link in BenchmarkFence")
+	hasStealTime    = flag.Bool("steal", false, "give every host steal time in BenchmarkFence")
 )
 
 const fenceBarrierName = "job/large-exchange/addresses"
@@ -63,6 +64,9 @@ func BenchmarkFence(b *testing.B) {
 		c := Start(*firstSeed, scale, func(*simulated.World) *slog.Logger { return slog.New(slog.DiscardHandler) })
 		for _, machine := range c.Machines {
 			machine.BytesPerSecond, machine.PacketTime = *fenceLinkRate, 5*time.Microsecond
+		}
+		if *hasStealTime {
+			c.StartStealTime()
 		}
 		c.Run(time.Second)
 		startTime, leader, before := c.Now(), c.FindLeader(), c.SumCounters()

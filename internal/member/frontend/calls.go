@@ -34,6 +34,8 @@ type pendingProposal struct {
 	arrival   barrierWaiter
 	// large is nil unless the command is a large commit.
 	large *largeCommit
+	// isMerged delays a commit's reply until its tree is built. The brokers' windows then also bound the builds, for which every fresh read waits.
+	isMerged bool
 }
 
 // barrierWaiter is an arrival that waits for the end of its round.
@@ -51,7 +53,7 @@ func (w barrierWaiter) deliverOutcome(reply *wire.ArriveReply) {
 	w.done(reply, nil)
 }
 
-// indexWaiter is a confirmed read that waits for the frontend to apply index.
+// indexWaiter is a confirmed read, or the reply of a merged commit, that waits for the frontend to apply index.
 type indexWaiter struct {
 	index    uint64
 	deadline time.Duration
@@ -101,6 +103,7 @@ func (s *Frontend) Commit(message *wire.Commit, done func(*wire.CommitReply, err
 	if len(message.Body) > wire.MaxSmallCommitBytes {
 		return s.calls.addLargeCommit(proposal, message.Body)
 	}
+	proposal.isMerged = wire.IsMergedBody(message.Body)
 	tag := s.calls.addProposal(proposal)
 	s.calls.batch = statemachine.AppendCommit(s.calls.batch, tag, message.Body)
 	return nil
@@ -146,15 +149,23 @@ func (s *Frontend) ReadIndex(message *wire.ReadIndex, done func(*wire.ReadIndexR
 	deadline := s.loop.Now() + message.Timeout
 	s.replica.ReadIndex(func(index uint64, err error) {
 		s.loop.Post(func() {
-			s.updates.drainOncePerBatch()
-			if err != nil || index <= s.applied.Index {
+			if err != nil {
 				finish(err)
-				return
+			} else {
+				s.waitForIndex(indexWaiter{index, deadline, finish})
 			}
-			s.calls.indexWaiters = append(s.calls.indexWaiters, indexWaiter{index, deadline, finish})
-			s.calls.scheduleSweep()
 		})
 	})
+}
+
+func (s *Frontend) waitForIndex(waiter indexWaiter) {
+	s.updates.drainOncePerBatch()
+	if waiter.index <= s.applied.Index {
+		waiter.done(nil)
+		return
+	}
+	s.calls.indexWaiters = append(s.calls.indexWaiters, waiter)
+	s.calls.scheduleSweep()
 }
 
 // WaitForKey implements server.Backend.

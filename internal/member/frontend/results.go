@@ -10,17 +10,22 @@ import (
 func (s *Frontend) ReportResults(commits []statemachine.CommitEvent) {
 	first := slices.IndexFunc(commits, func(commit statemachine.CommitEvent) bool { return s.calls.isOwnTag(commit.Tag) })
 	if first >= 0 {
-		s.loop.Post(func() { s.calls.answerCommits(commits[first:]) })
+		s.loop.Post(func() { s.answerCommits(commits[first:]) })
 	}
 }
 
-func (c *callTable) answerCommits(commits []statemachine.CommitEvent) {
+func (s *Frontend) answerCommits(commits []statemachine.CommitEvent) {
 	for index := range commits {
-		if !c.isOwnTag(commits[index].Tag) {
+		if !s.calls.isOwnTag(commits[index].Tag) {
 			continue
 		}
-		if proposal, _ := c.takeProposal(commits[index].Tag); proposal.onCommit != nil {
-			proposal.onCommit(&commits[index].Reply, nil)
+		proposal, _ := s.calls.takeProposal(commits[index].Tag)
+		onCommit, reply := proposal.onCommit, &commits[index].Reply
+		if proposal.isMerged {
+			// The reply is final even if the wait fails.
+			s.waitForIndex(indexWaiter{reply.LogIndex, proposal.deadline, func(error) { onCommit(reply, nil) }})
+		} else if onCommit != nil {
+			onCommit(reply, nil)
 		}
 	}
 }

@@ -71,6 +71,14 @@ func IsMergedTxn(txn *kv.Txn) bool {
 	return len(txn.Operations) == 1 && txn.Operations[0].Kind == operationMerged
 }
 
+// IsMergedBody is IsMergedTxn for an encoded CommitBody, in constant time.
+func IsMergedBody(body []byte) bool {
+	c := Codec{buffer: body, isDecoding: true}
+	new(CommitBody).codeHead(&c)
+	conditionCount, operationCount, kind := c.takeUvarint(), c.takeUvarint(), c.takeUvarint()
+	return conditionCount == 0 && operationCount == 1 && kind == uint64(operationMerged)
+}
+
 // MergedResult is the CommitReply.Results of a merged commit.
 type MergedResult struct {
 	// Round and LogTime are those of a ReadIndexReply that follows the parts.
