@@ -114,6 +114,8 @@ typedef enum {
   TYPE_FENCE = 40,
   TYPE_FENCE_REPLY = 41,
   TYPE_COUNT_REPLY = 42,
+  TYPE_RESERVE = 43,
+  TYPE_RESERVE_REPLY = 44,
 } message_type;
 
 // internal/model/wire.Mode

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os/user"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,17 +22,20 @@ func newGrantCommand() *cobra.Command {
 		Short: "Let a Unix user read and write the keys under a prefix",
 		Long: `Let a Unix user read and write the keys under PREFIX, on every broker, and print
 the token of the change. It replaces the user's grant of the same prefix.
+That also removes its --rate.
 The user cannot read snapshots from before the grant. A prefix of one component
 needs --force, because that is what job/$UNSET becomes.
 
 USER is a numeric ID, or a name in this machine's /etc/passwd. For a user from a
 directory service, pass "$(id -u NAME)". Root and a broker's own user need no grant.`,
 		Example: `  rootcast grant alice job/42/ --quota 1GiB
+  rootcast grant alice job/43/ --rate 5000
   rootcast grant 1001 config/ --read-only --force`,
 		Args: requireArguments(2, 2),
 	}
 	isReadOnly := command.Flags().Bool("read-only", false, "allow reads, listings, waits and watches only")
 	quota := command.Flags().String("quota", "", "also set the quota of PREFIX to `SIZE`, such as 1GiB; a new quota ends with the last grant within PREFIX")
+	rate := command.Flags().String("rate", "", "slow the user's writes under PREFIX, on all brokers together, to `N` commits a second (default no limit)")
 	isForced := command.Flags().Bool("force", false, forceFlagUsage)
 	validatePrefix := addRawFlag(command)
 	configureAdminCommand(command, defaultAdminTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
@@ -54,6 +59,15 @@ directory service, pass "$(id -u NAME)". Root and a broker's own user need no gr
 				return err
 			}
 			changes = append(changes, kv.PolicyChange{Kind: kv.ChangeSetQuota, Prefix: changes[0].Prefix, Bytes: quotaBytes})
+		}
+		if command.Flags().Changed("rate") {
+			commitRate, err := strconv.ParseUint(strings.TrimSuffix(*rate, "/s"), 10, 64)
+			if err != nil || commitRate == 0 || commitRate > kv.MaxGrantRate {
+				return newUsageError(command, fmt.Sprintf("--rate is %q: expected a whole number of commits a second, from 1 to %d", *rate, kv.MaxGrantRate))
+			} else if *isReadOnly {
+				return newUsageError(command, "--rate limits writes, so it cannot be combined with --read-only")
+			}
+			changes = append(changes, kv.PolicyChange{Kind: kv.ChangeSetRate, User: uid, Prefix: changes[0].Prefix, Bytes: commitRate})
 		}
 		return changePolicyAndPrint(ctx, command, admin, changes...)
 	})
@@ -105,15 +119,24 @@ func newGrantsCommand() *cobra.Command {
 		if *isJSON {
 			return printJSONLine(command.OutOrStdout(), append([]admin.Grant{}, report.Policy.Grants...))
 		}
-		text := []byte("USER\tACCESS\tPREFIX\n")
+		text := []byte("USER\tACCESS\tPREFIX")
+		hasRates := slices.ContainsFunc(report.Policy.Grants, func(grant admin.Grant) bool { return grant.Rate != 0 })
+		if hasRates {
+			text = append(text, "\tRATE"...)
+		}
 		for _, grant := range report.Policy.Grants {
 			access := "read-only"
 			if grant.IsWritable {
 				access = "read-write"
 			}
-			text = fmt.Appendf(text, "%d\t%s\t%s\n", grant.User, access, quoteIfNeeded(grant.GetPrefix()))
+			text = fmt.Appendf(text, "\n%d\t%s\t%s", grant.User, access, quoteIfNeeded(grant.GetPrefix()))
+			if grant.Rate != 0 {
+				text = fmt.Appendf(text, "\t%d/s", grant.Rate)
+			} else if hasRates {
+				text = append(text, "\tnone"...)
+			}
 		}
-		return printColumns(command.OutOrStdout(), string(text))
+		return printColumns(command.OutOrStdout(), string(text)+"\n")
 	})
 	return command
 }

@@ -12,6 +12,7 @@ type committer struct {
 	head   *Head
 	access *authorizer
 	broker BrokerBackend // nil on a member
+	rates  *rateTable
 	// forward calls Backend.Commit, and answers the request.
 	forward func(*Request, *wire.Commit)
 	codec   wire.Codec
@@ -26,8 +27,10 @@ func newCommitter(head *Head, access *authorizer, broker BrokerBackend, commit f
 }
 
 func (c *committer) serveCommit(r *Request, message *wire.Commit) {
-	if r.connection.isBroker() || c.admitCommit(r, message) {
+	if r.connection.isBroker() {
 		c.submitCommit(r, message)
+	} else if c.admitCommit(r, message) {
+		c.submitClientCommit(r, message)
 	}
 }
 
@@ -45,7 +48,7 @@ func (c *committer) serveRestrictedCommit(r *Request, message *wire.Commit) {
 			// A member proposes Body without encoding the message again.
 			message.Body = append(message.Body, message.BodySuffix...)
 		}
-		c.submitCommit(r, message)
+		c.submitClientCommit(r, message)
 	})
 }
 
@@ -58,9 +61,17 @@ func (c *committer) admitCommit(r *Request, message *wire.Commit) bool {
 	return !r.isFinished
 }
 
+func (c *committer) submitClientCommit(r *Request, message *wire.Commit) {
+	if c.rates.needsReservation(r, message) {
+		c.rates.enqueueCommit(r, message, func() { c.submitCommit(r, message) })
+	} else {
+		c.submitCommit(r, message)
+	}
+}
+
 func (c *committer) submitCommit(r *Request, message *wire.Commit) {
 	if c.broker == nil {
-		c.forward(r, message)
+		c.forwardWithinRate(r, message)
 	} else {
 		c.broker.PaceCommit(r, message, c.forward)
 	}

@@ -95,6 +95,8 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 			s.Background.CountSmallRequest()
 		}
 		return startRequest(s, c, id, body, s.commits.serveCommit)
+	case wire.TypeReserve:
+		return startRequest(s, c, id, body, s.requests.rates.serveReserve)
 	case wire.TypeReadIndex:
 		return startRequest(s, c, id, body, func(r *Request, message *wire.ReadIndex) { s.confirmer.serveReadIndex(r, message, s.arrivalSets) })
 	case wire.TypeWatch:

@@ -113,7 +113,11 @@ func (t *fenceTable) authorizePart(r *Request, message *wire.Fence) {
 		return access.CheckTxn(&body.Txn)
 	}, func() {
 		r.check = nil
-		t.addPart(r, message)
+		if rates := t.commits.rates; rates.needsReservation(r, &message.Commit) {
+			rates.enqueueCommit(r, &message.Commit, func() { t.addPart(r, message) })
+		} else {
+			t.addPart(r, message)
+		}
 	})
 }
 

@@ -82,6 +82,9 @@ func (r *Request) reply(message wire.Message) {
 		return
 	}
 	r.finish()
+	if refusal, isRefusal := message.(*wire.Error); isRefusal && (r.messageType == wire.TypeCommit || r.messageType == wire.TypeFence) {
+		r.table.rates.observeError(r, &refusal.Cause)
+	}
 	if r.receiveReply != nil {
 		r.receiveReply(message)
 	} else {
@@ -145,6 +148,7 @@ type requestTable struct {
 	head      *Head
 	memory    *memoryLedger
 	announcer *announcer
+	rates     *rateTable
 	durations durationRecorder
 	deadlines requestHeap
 	timer     event.Timer
@@ -209,6 +213,9 @@ func (r *Request) expire() {
 }
 
 func (r *Request) describeTimeout() error {
+	if queued, isQueued := r.queue.(*queuedCommit); isQueued {
+		return queued.describeTimeout()
+	}
 	if r.stage == stageConfirmation {
 		// Nothing was forwarded yet, so the error is retryable for a commit too.
 		return r.describeReadTimeout()

@@ -131,6 +131,8 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.reads.batch.init(loop, s.reads.answerReads)
 	s.keyWaits = &keyWaitTable{loop: loop, head: head, memory: s.memory, reads: s.reads, waitForKey: backend.WaitForKey, byKey: map[string]*keyWait{}}
 	s.commits = newCommitter(head, s.access, broker, backend.Commit)
+	s.requests.rates = newRateTable(loop, head, backend, &options.Group.rates)
+	s.commits.rates = s.requests.rates
 	s.arrivalSets = newArrivalSetTable(s.requests, options.Random, backend.Arrive)
 	s.fences = newFenceTable(s.requests, s.commits, s.arrivalSets)
 	s.renewals = newRenewalMerger(loop, backend.Renew)
@@ -203,6 +205,7 @@ func (s *Server) Reconfigure(options Options) {
 // value is empty. New adds to it, and it must not change once any of its servers has a connection.
 type Group struct {
 	servers []*Server
+	rates   rateLimiter
 }
 
 // Size returns the number of servers.

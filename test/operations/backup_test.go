@@ -23,7 +23,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	for index := range 6 { // Several chunks of a backup, and several steps of a restore.
 		d.CommitOperations(session, client.PutOperation(fmt.Sprint("data/", index), bytes.Repeat([]byte{byte(index)}, 400<<10)))
 	}
-	d.runAdminCommand(0, "grant", "4321", "job/granted/")
+	d.runAdminCommand(0, "grant", "4321", "job/granted/", "--rate", "700")
 	lease, err := session.GrantLease(d.Ctx, time.Hour)
 	requireNoError(t, err)
 	lease.Close()
@@ -168,7 +168,7 @@ func (d *deployment) requireRestoredStore(restored, saved, replaced client.Token
 		waitUntil(d.Ctx, t, func() error { return connection.NewSession().WaitForVersion(d.Ctx, restored) })
 		requireEqualEntries(t, d.listStore(connection.NewSession()), expected)
 	}
-	requireContains(t, d.runAdminCommand(0, "grants"), "4321", "job/granted/")
+	requireContains(t, d.runAdminCommand(0, "grants"), "4321", "job/granted/", "700/s")
 	if status := d.waitForEqualRoots(); status.StoreID != restored.Store.String() || status.Version != restored.Version {
 		t.Fatalf("status is %+v, expected token %s", status, restored)
 	}

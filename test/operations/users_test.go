@@ -26,6 +26,8 @@ import (
 
 const (
 	secondUser = "54321"
+	// ownRate is that of the second user's program.
+	ownRate = 200
 	// childVariable makes the test executable act as the second user's program. Its value is an endpoint.
 	childVariable = "ROOTCAST_TEST_USER_ENDPOINT"
 )
@@ -171,7 +173,7 @@ func TestGrantsThroughGoAndRedis(t *testing.T) {
 	d.runClientCommand(user.broker, 0, "put", "secret/a", "1", "shared/lease", fmt.Sprint(lease.ID()))
 	_, err = owner.Get(d.Ctx, "secret/a", client.Latest()) // fills the broker's cache
 	requireNoError(t, err)
-	d.runAdminCommand(0, "grant", secondUser, "own/", "--force")
+	d.runAdminCommand(0, "grant", secondUser, "own/", "--force", "--rate", fmt.Sprint(ownRate))
 	d.runAdminCommand(0, "grant", secondUser, "shared/", "--read-only", "--force")
 
 	wait := user.start(program, "-test.run=^"+t.Name()+"$")
@@ -206,6 +208,15 @@ func runUserProgram(t *testing.T, endpoint string) {
 	redisClient := redis.NewClient(&redis.Options{Network: "unix", Addr: resp.DeriveSocketPath(endpoint)})
 	checkGoCalls(ctx, t, session)
 	checkRedisCommands(ctx, t, redisClient)
+	requireSlowed(t, "a Redis pipeline", ownRate, ownRate, func() error {
+		return getError(redisClient.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
+			for index := range ownRate {
+				pipeline.Set(ctx, "own/pipelined", index, 0)
+			}
+			return nil
+		}))
+	})
+	requireContains(t, redisClient.Get(ctx, "own/pipelined").Val(), fmt.Sprint(ownRate-1))
 	requirePermissionDenied(t, "DialAsUser", getError(client.DialAsUser(ctx, 1, endpoint)))
 
 	keyWait := make(chan error, 1)

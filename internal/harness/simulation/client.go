@@ -51,6 +51,8 @@ type client struct {
 	resume, stop func()
 	isClosed     bool // stop was called, so nothing waits any more
 
+	// user is the wire.Hello.User of new connections.
+	user        uint32
 	connections []*connection // by broker index; nil until dialed
 
 	// These describe the call in progress.
@@ -97,6 +99,9 @@ func startClient(s *schedule, index int, run func(*client)) *client {
 	c := &client{name: name, schedule: s, loop: process.NewLoop(), connections: make([]*connection, len(s.brokers))}
 	c.core = clientcore.Client{
 		Environment: c, EndpointCount: len(s.brokers), ID: [16]byte{byte(index)}, MaxIndexAge: s.settings.MaxIndexAge, WatchPollTimeout: watchPollTimeout,
+	}
+	if s.settings.GrantRate != 0 {
+		c.user = limitedUser
 	}
 	c.preferBroker(index)
 	next, stop := iter.Pull(func(yield func(struct{}) bool) {
@@ -175,7 +180,7 @@ func (c *client) Connect(_ context.Context, index int) (*clientcore.Connection, 
 	if conn == nil || conn.isClosed {
 		conn = &connection{client: c, brokerName: name}
 		conn.conn = c.loop.Dial(event.Endpoint{Name: name, Address: name, Service: event.ServiceStore}, conn)
-		conn.conn.Send(c.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
+		conn.conn.Send(c.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion, User: c.user}))
 		c.connections[index] = conn
 	}
 	if !c.waitUntil(handshakeTimeout, func() bool { return conn.Transport != nil || conn.isClosed }) {
@@ -205,6 +210,7 @@ func (n *connection) RoundTrip(_ context.Context, request wire.Request, reply wi
 	err := n.exchangeFrames(request, reply)
 	if err != nil {
 		c.schedule.logger.Debug("attempt failed", "client", c.name, "broker", n.brokerName, "error", err)
+		c.schedule.countRateRefusal(err)
 	}
 	switch reply := reply.(type) {
 	case *wire.WatchReply:

@@ -16,14 +16,14 @@ func selectFirstLevel(seed uint64) statemachine.FeatureLevel {
 
 // bootstrapStore is member.Bootstrap of the release whose newest level is settings.FirstLevel.
 func (s *settings) bootstrapStore(config member.ReplicaConfig) error {
-	if s.FirstLevel == statemachine.NewestLevel {
+	if s.FirstLevel == statemachine.NewestLevel && s.GrantRate == 0 {
 		return member.Bootstrap(config, storeID, s.Limits)
 	}
 	if err := config.Resolve(); err != nil {
 		return err
 	}
 	machine := statemachine.New(storeID, uint64(storeID), s.Limits)
-	machine.Apply(member.BootstrapIndex, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, s.FirstLevel)))
+	machine.Apply(member.BootstrapIndex, statemachine.EncodeEntry(0, s.appendLimitedGrant(statemachine.AppendLevel(nil, s.FirstLevel))))
 	machine.Publish()
 	_, err := datadir.CreateStore(&config, machine, true)
 	return err

@@ -44,7 +44,7 @@ type load struct {
 
 func (l *load) start(s *schedule) {
 	l.schedule, l.lastSession = s, sessionCount
-	config := checker.WorkloadConfig{Seed: s.random.Uint64(), Prefix: "job/", SessionCount: sessionCount, HasFences: true}
+	config := checker.WorkloadConfig{Seed: s.random.Uint64(), Prefix: workloadPrefix, SessionCount: sessionCount, HasFences: true}
 	if config.Seed%allgatherScheduleRatio == 0 {
 		config.AllgatherGroups = []int{0}
 	}
@@ -97,6 +97,7 @@ func (l *load) finishClient(c *client) {
 		l.runningCount--
 		return
 	}
+	c.takeFullAccess()
 	l.finalVersion = l.runCall(l.newSession(c), l.workload.BuildFinalListing()).Token.Version
 	l.runningCount = 0
 }

@@ -157,9 +157,10 @@ func (m *memberNode) startProcess() {
 		replicaLoop.Post(func() { replica.Stop(func() {}) })
 	})
 	replica.Subscribe(m)
+	servers := new(server.Group)
 	for range s.settings.FrontendCount {
 		loop := process.NewLoop()
-		options := server.Options{Logger: config.Logger, AnnounceInterval: s.settings.AnnounceInterval}
+		options := server.Options{Logger: config.Logger, AnnounceInterval: s.settings.AnnounceInterval, Group: servers}
 		loop.Listen(event.ServiceStore, frontend.New(loop, replica, options, s.newRandom()).Accept)
 	}
 	m.loop.Post(replica.Start)

@@ -24,6 +24,8 @@ type settings struct {
 	AnnounceInterval   time.Duration
 	// SpareDelay is zero unless the operator adds spares.
 	SpareDelay time.Duration
+	// GrantRate, unless it is zero, is that of limitedUser.
+	GrantRate uint64
 	// ReadPaths holds the read paths from which each broker draws one.
 	ReadPaths                []server.ReadPath
 	AnnounceDelay, LinkDelay transport.Delay

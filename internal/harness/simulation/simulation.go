@@ -18,6 +18,7 @@ import (
 
 	"holloway.example/rootcast/internal/harness/checker"
 	"holloway.example/rootcast/internal/platform/event/simulated"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 const (
@@ -99,7 +100,7 @@ func RunWithSlowMachines(seed uint64, logOutput io.Writer) Result {
 	return runSchedule(seed, logOutput, variant{hasSlowMachines: true, changesMembers: seed%8 >= 6})
 }
 
-type variant struct{ changesMembers, hasSpares, hasBursts, hasLeaderChurn, hasSlowMachines, limitsMemory, forcesRecovery bool }
+type variant struct{ changesMembers, hasSpares, hasBursts, hasLeaderChurn, hasSlowMachines, limitsMemory, limitsRate, forcesRecovery bool }
 
 // runSchedule runs a schedule that ends with a rebooted sole voter twice: with a new witness, and with a forced recovery.
 func runSchedule(seed uint64, logOutput io.Writer, selected variant) Result {
@@ -129,6 +130,9 @@ func newSchedule(seed uint64, logOutput io.Writer, selected variant) *schedule {
 	}
 	if selected.hasSlowMachines {
 		s.settings.adaptToSlowMachines()
+	}
+	if selected.limitsRate {
+		s.settings.FirstLevel, s.settings.GrantRate = statemachine.NewestLevel, choose[uint64](s.random, 20, 50, 200)
 	}
 	s.logger.Info("drew the settings", "settings", fmt.Sprintf("%+v", s.settings))
 	return s

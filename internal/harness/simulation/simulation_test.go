@@ -93,6 +93,10 @@ func TestSchedulesWithMemoryLimits(t *testing.T) {
 		"import refused for memory")
 }
 
+func TestSchedulesWithRateLimit(t *testing.T) {
+	checkSchedules(t, simulation.RunWithRateLimit, (*scheduleCount+9)/10, "commit refused by a rate limit", "commit timed out in a rate queue")
+}
+
 func TestMembershipChanges(t *testing.T) {
 	checkSchedules(t, simulation.RunWithMembershipChanges, (*scheduleCount+9)/10,
 		"member added", "member removed", "leadership transferred", "change refused", "fault: rolled-back disk", "fault: wiped disk")

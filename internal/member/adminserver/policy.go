@@ -27,6 +27,11 @@ func (s *Server) serveChangePolicy(call *adminCall, request admin.ChangePolicyRe
 				call.peer.Name, call.peer.Prefix, change))
 			return
 		}
+		if level := s.Pipeline.Applied.Snapshot.Level; change.Kind == kv.ChangeSetRate && !level.GetPolicyFeatures().HasRates {
+			call.finish(kv.Errorf(kv.CodeInvalidArgument, "the store has feature level %d, and a rate needs level %d: upgrade every member first",
+				level, statemachine.LevelCapacity))
+			return
+		}
 	}
 	s.propose(call, findChangedPrefix(request.Changes), func(tag uint64) []byte {
 		s.Logger.Info("changing the policy", "administrator", call.peer.Name, "changes", fmt.Sprint(request.Changes))
@@ -73,7 +78,7 @@ func (s *Server) reportPolicy(call *adminCall) {
 	s.BackgroundWorker.Do(func() {
 		for grant := range state.Policy.FindGrantsWithin(call.peer.Prefix) {
 			report.Policy.Grants = append(report.Policy.Grants,
-				admin.Grant{User: grant.User, Prefix: admin.NewPrefix(grant.Prefix), IsWritable: grant.IsWritable})
+				admin.Grant{User: grant.User, Prefix: admin.NewPrefix(grant.Prefix), IsWritable: grant.IsWritable, Rate: grant.Rate})
 		}
 		slices.SortStableFunc(report.Policy.Grants, func(a, b admin.Grant) int { return cmp.Compare(a.User, b.User) })
 		for quota := range state.Policy.FindQuotasWithin(call.peer.Prefix) {

@@ -57,7 +57,8 @@ type PolicyReport struct {
 type Grant struct {
 	User uint32 `json:"user"`
 	Prefix
-	IsWritable bool `json:"writable"`
+	IsWritable bool   `json:"writable"`
+	Rate       uint32 `json:"rate,omitempty"`
 }
 
 // QuotaUsage is a quota and the size of what it bounds.

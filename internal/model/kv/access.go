@@ -24,6 +24,11 @@ func (a Access) HasGrants() bool { return a.grants != nil }
 // FindGrants yields the user's grants in prefix order.
 func (a Access) FindGrants() iter.Seq[Grant] { return a.grants.findWithin(a.user, "") }
 
+// FindEnclosingGrants yields the user's grants that cover key, longest prefix first.
+func (a Access) FindEnclosingGrants(key string) iter.Seq[Grant] {
+	return findEnclosing(a.grants, a.user, key)
+}
+
 // CheckAnyRead checks a request that names no key.
 func (a Access) CheckAnyRead() error {
 	if !a.HasGrants() {

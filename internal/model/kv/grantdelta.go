@@ -4,7 +4,7 @@ package kv
 type GrantDelta struct {
 	// Version is that of the second policy.
 	Version uint64
-	// A grant whose IsWritable or StartVersion changes is in both lists.
+	// A grant whose other fields change is in both lists.
 	Removed, Added []Grant
 }
 

@@ -16,11 +16,15 @@ type Policy struct {
 	quotas *ruleTree[Quota]
 	// grantBytes and quotaBytes are what the rules count towards MaxPolicyBytes.
 	grantBytes, quotaBytes int
+	// rateCount is the number of grants that have a Rate.
+	rateCount int
 }
 
 // Grant lets a Unix user read the keys that start with Prefix, and write them if IsWritable.
 type Grant struct {
-	User       uint32
+	User uint32
+	// Rate, unless it is zero, bounds the commits a second in which User writes under Prefix. Only members have it.
+	Rate       uint32
 	Prefix     string
 	IsWritable bool
 	// StartVersion is the oldest snapshot that the grant covers: User has been able to read Prefix since then.
@@ -47,7 +51,7 @@ func NewPolicy(version uint64, grants []Grant, quotas []Quota) *Policy {
 	slices.SortFunc(grants, func(a, b Grant) int { return a.getPrefixKey().compare(b.getPrefixKey()) })
 	p.grantsByPrefix = buildRuleTree(grants, Grant.getPrefixKey)
 	for _, grant := range grants {
-		p.grantBytes += measureRule(grant.Prefix)
+		p.countGrant(grant, 1)
 	}
 	for _, quota := range quotas {
 		p.quotaBytes += measureRule(quota.Prefix)
@@ -85,19 +89,32 @@ func (p *Policy) FindQuotasWithin(prefix string) iter.Seq[Quota] {
 // HasQuotas reports whether any prefix has a quota.
 func (p *Policy) HasQuotas() bool { return p.quotas != nil }
 
+// HasGrants reports whether any user has a grant.
+func (p *Policy) HasGrants() bool { return p.grantsByUser != nil }
+
+// HasRates reports whether any grant has a Rate.
+func (p *Policy) HasRates() bool { return p.rateCount > 0 }
+
 // The methods below build a policy that is not yet shared.
 
+// countGrant adds grant, times sign, to the totals.
+func (p *Policy) countGrant(grant Grant, sign int) {
+	p.grantBytes += sign * measureRule(grant.Prefix)
+	p.rateCount += sign * int(min(grant.Rate, 1))
+}
+
 func (p *Policy) putGrant(grant Grant) {
-	if _, isReplaced := p.grantsByUser.find(grant.getUserKey()); !isReplaced {
-		p.grantBytes += measureRule(grant.Prefix)
+	if replaced, isReplaced := p.grantsByUser.find(grant.getUserKey()); isReplaced {
+		p.countGrant(replaced, -1)
 	}
+	p.countGrant(grant, 1)
 	p.grantsByUser, p.grantsByPrefix = p.grantsByUser.put(grant.getUserKey(), grant), p.grantsByPrefix.put(grant.getPrefixKey(), grant)
 }
 
 func (p *Policy) removeGrant(grant Grant) bool {
-	_, isFound := p.grantsByUser.find(grant.getUserKey())
+	removed, isFound := p.grantsByUser.find(grant.getUserKey())
 	if isFound {
-		p.grantBytes -= measureRule(grant.Prefix)
+		p.countGrant(removed, -1)
 		p.grantsByUser, p.grantsByPrefix = p.grantsByUser.remove(grant.getUserKey()), p.grantsByPrefix.remove(grant.getPrefixKey())
 	}
 	return isFound

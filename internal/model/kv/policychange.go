@@ -12,6 +12,8 @@ const (
 	maxEarlierPolicyBytes = 512 << 10
 	// MaxPolicyChanges bounds the changes that apply together.
 	MaxPolicyChanges = 1024
+	// MaxGrantRate bounds Grant.Rate.
+	MaxGrantRate = 10_000_000
 	// policyRuleBytes is what a grant or quota counts besides its prefix. It is a rule of the log.
 	policyRuleBytes = 12
 )
@@ -31,6 +33,7 @@ const (
 	ChangeSetStoreQuota                             // sets the store's quota, which is not a field of Policy, to Bytes
 	ChangeStartJob                                  // grants Prefix to User, and sets its quota to Bytes, unless that is zero
 	ChangeEndJob                                    // removes all grants and quotas within Prefix, and its keys, barriers and leases
+	ChangeSetRate                                   // sets the Rate of User's read-write grant of Prefix to Bytes; needs PolicyFeatures.HasRates
 )
 
 // PolicyChange is one step from a Policy to the next.
@@ -43,7 +46,7 @@ type PolicyChange struct {
 }
 
 var changeNames = [...]string{
-	"none", "grant-read", "grant-write", "revoke", "revoke-user", "set-quota", "remove-quota", "set-store-quota", "start-job", "end-job",
+	"none", "grant-read", "grant-write", "revoke", "revoke-user", "set-quota", "remove-quota", "set-store-quota", "start-job", "end-job", "set-rate",
 }
 
 // String describes the change for a log.
@@ -62,8 +65,11 @@ func (c PolicyChange) Validate() error {
 		return Errorf(CodeInvalidArgument, "no process has user ID %d", c.User)
 	case c.Kind.IsJobChange():
 		return ValidatePrefix(string(c.Prefix))
+	case c.Kind == ChangeSetRate && c.Bytes > MaxGrantRate:
+		return Errorf(CodeInvalidArgument, "rate is %d commits a second, expected at most %d", c.Bytes, MaxGrantRate)
+	case c.Kind == ChangeSetRate:
 	case c.Kind < ChangeGrantRead || c.Kind > ChangeSetStoreQuota:
-		return Errorf(CodeInvalidArgument, "unknown policy change kind %d", c.Kind)
+		return c.describeUnknownKind()
 	case c.Kind <= ChangeRevokeUser && c.User == 0:
 		return Errorf(CodeInvalidArgument, "user 0 always has full access")
 	case (c.Kind == ChangeSetQuota || c.Kind == ChangeSetStoreQuota) && c.Bytes == 0:
@@ -74,6 +80,10 @@ func (c PolicyChange) Validate() error {
 	return CheckLimit("prefix size in bytes", len(c.Prefix), MaxKeyBytes)
 }
 
+func (c PolicyChange) describeUnknownKind() error {
+	return Errorf(CodeInvalidArgument, "unknown policy change kind %d", c.Kind)
+}
+
 // PolicyFeatures holds the rules of ApplyChanges that depend on the store's feature level.
 type PolicyFeatures struct {
 	// HasLifetimes enables jobs, Grant.StartVersion and Quota.EndsWithGrants.
@@ -82,6 +92,8 @@ type PolicyFeatures struct {
 	HasRootJobs bool
 	// HasSeparateLimits applies MaxPolicyBytes to the grants and to the quotas, and not to their sum.
 	HasSeparateLimits bool
+	// HasRates enables ChangeSetRate.
+	HasRates bool
 }
 
 // ApplyChanges returns the policy after all of changes, at version, or an error.
@@ -96,6 +108,9 @@ func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64, features P
 			return nil, Errorf(CodeInvalidArgument, "the store's feature level has no jobs: upgrade every member first")
 		} else if change.Kind.IsJobChange() && len(changes) > 1 {
 			return nil, Errorf(CodeInvalidArgument, "%s is one of %d changes, expected it to be the only one", change, len(changes))
+		}
+		if change.Kind == ChangeSetRate && !features.HasRates {
+			return nil, change.describeUnknownKind()
 		}
 		if err := change.Validate(); err != nil {
 			return nil, err
@@ -144,6 +159,12 @@ func (p *Policy) applyChange(previous *Policy, change PolicyChange, features Pol
 		if !p.removeQuota(quota) {
 			return Errorf(CodeNotFound, "prefix %q has no quota", name)
 		}
+	case ChangeSetRate:
+		if grant, _ = p.grantsByUser.find(grant.getUserKey()); !grant.IsWritable {
+			return Errorf(CodeNotFound, "user %d has no read-write grant of exactly the prefix %q", change.User, name)
+		}
+		grant.Rate = uint32(change.Bytes)
+		p.putGrant(grant)
 	case ChangeStartJob:
 		return p.startJob(previous, change, features)
 	case ChangeEndJob:

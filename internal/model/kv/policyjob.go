@@ -6,7 +6,9 @@ func (k PolicyChangeKind) IsJobChange() bool { return k == ChangeStartJob || k =
 // startJob refuses a prefix that another user's job has not released, because its keys would pass to change.User.
 func (p *Policy) startJob(previous *Policy, change PolicyChange, features PolicyFeatures) error {
 	grant := Grant{User: change.User, Prefix: string(change.Prefix), IsWritable: true}
-	if existing, _ := p.grantsByUser.find(grant.getUserKey()); !existing.IsWritable {
+	existing, _ := p.grantsByUser.find(grant.getUserKey())
+	grant.Rate = existing.Rate // A repeated start keeps an administrator's limit.
+	if !existing.IsWritable {
 		for other := range p.FindGrantsWithin(grant.Prefix) {
 			if other.IsWritable && other.User != grant.User {
 				return Errorf(CodeConditionFailed, "user %d has a read-write grant of prefix %q: end that job first", other.User, other.Prefix)

@@ -36,14 +36,14 @@ func codeStartVersions(c *Codec, grants []kv.Grant) {
 
 func codeGrant(c *Codec, grant *kv.Grant) {
 	if c.isDecoding {
-		grant.StartVersion = 0
+		grant.StartVersion, grant.Rate = 0, 0
 	}
 	Uint(c, &grant.User)
 	c.String(&grant.Prefix)
 	c.Bool(&grant.IsWritable)
 }
 
-// Policy is a whole policy, as a checkpoint holds it. The lifetimes come last, and are omitted if no rule has one.
+// Policy is a whole policy, as a checkpoint holds it. The lifetimes and then the rates come last, and are omitted if no rule has one.
 type Policy struct {
 	Version uint64
 	Grants  []kv.Grant
@@ -69,10 +69,16 @@ func (m *Policy) Code(c *Codec) {
 		}
 	})
 	endsWithGrants := func(quota kv.Quota) bool { return quota.EndsWithGrants }
-	if c.isDecoding && len(c.buffer) > 0 || hasStartVersions(m.Grants) || slices.ContainsFunc(m.Quotas, endsWithGrants) {
+	hasRates := slices.ContainsFunc(m.Grants, func(grant kv.Grant) bool { return grant.Rate != 0 })
+	if c.isDecoding && len(c.buffer) > 0 || hasRates || hasStartVersions(m.Grants) || slices.ContainsFunc(m.Quotas, endsWithGrants) {
 		codeStartVersions(c, m.Grants)
 		for index := range m.Quotas {
 			c.Bool(&m.Quotas[index].EndsWithGrants)
+		}
+	}
+	if c.HasTrailer(hasRates) {
+		for index := range m.Grants {
+			Uint(c, &m.Grants[index].Rate)
 		}
 	}
 }

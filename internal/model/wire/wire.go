@@ -69,6 +69,8 @@ const (
 	TypeFence
 	TypeFenceReply
 	TypeCountReply
+	TypeReserve
+	TypeReserveReply
 )
 
 // TypeRoster is the type of Roster.

@@ -319,3 +319,26 @@ func TestCommitIDMatchesAcrossUsersOnlyWithTheSameBody(t *testing.T) {
 		requireEqual(t, "values", []string{d.readValue("a/first"), d.readValue("a/second")}, []string{"41", "1"})
 	}
 }
+
+func TestRateBelongsToItsGrantFromLevelCapacity(t *testing.T) {
+	grant := buildGrant(1)
+	rate := kv.PolicyChange{Kind: kv.ChangeSetRate, User: 1, Prefix: grant.Prefix, Bytes: 50}
+	requireEqual(t, "refusal at level 6", newDriverAtLevel(LevelProvenance).changePolicy(grant, rate).Message, "unknown policy change kind 10")
+
+	d, other := newDriverAtLevel(LevelCapacity), newDriverAtLevel(LevelCapacity)
+	requireRate := func(subject string, expected uint32) {
+		t.Helper()
+		policy := restoreState(t, d.State()).State().Policy
+		requireEqual(t, "rate after "+subject, wire.NewPolicy(policy).Grants[0].Rate, expected)
+		requireEqual(t, "HasRates after "+subject, []bool{policy.HasRates(), d.State().Policy.HasRates()}, []bool{expected > 0, expected > 0})
+	}
+	requireEqual(t, "code without a grant", d.changePolicy(rate).Result, kv.CodeNotFound)
+	d.changePolicy(grant, rate)
+	requireRate("the grant", 50)
+	other.changePolicy(grant)
+	requireEqual(t, "checksum covers the rate", d.rules.GetChecksum() != other.rules.GetChecksum(), true)
+	requireEqual(t, "code of a job's start", d.changePolicy(kv.PolicyChange{Kind: kv.ChangeStartJob, User: 1, Prefix: grant.Prefix}).Result, kv.CodeOK)
+	requireRate("a job's start", 50)
+	d.changePolicy(grant)
+	requireRate("another grant", 0)
+}

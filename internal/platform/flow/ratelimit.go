@@ -1,0 +1,51 @@
+package flow
+
+import "time"
+
+const (
+	// RateBurst is the time whose commits a RateLimit admits at once.
+	RateBurst = 100 * time.Millisecond
+	// reservationLength bounds one reservation, so brokers take short turns. It is also how far
+	// in the past one may start, which makes up for the round trip between two of one broker.
+	reservationLength = 10 * time.Millisecond
+	// MaxReservationDelay bounds the time for which a reservation can outlast a change of its rate.
+	MaxReservationDelay = time.Second
+)
+
+// RateLimit admits commits at a rate, and schedules those that wait in brokers. Each method
+// takes the rate as the interval between two commits. The zero value has its whole burst left.
+type RateLimit struct {
+	// admitTime is when the admitted commits would have ended at the rate, and reserveTime is the same for the reserved ones.
+	admitTime, reserveTime time.Duration
+	// lotteryTicket is a Weyl sequence.
+	lotteryTicket uint16
+}
+
+// CanAdmit reports whether count commits are within the rate.
+func (l *RateLimit) CanAdmit(count int, interval, now time.Duration) bool {
+	return max(l.admitTime-now, 0)+time.Duration(count-1)*interval <= RateBurst
+}
+
+// Admit counts count commits.
+func (l *RateLimit) Admit(count int, interval, now time.Duration) {
+	l.admitTime = max(l.admitTime, now) + time.Duration(count)*interval
+}
+
+// Reserve schedules up to count commits, from delay on. If reservedCount is zero, the caller asks again after delay.
+func (l *RateLimit) Reserve(count int, interval, now time.Duration) (reservedCount int, delay time.Duration) {
+	// The other half of the burst absorbs the jitter of the reserved commits.
+	delay = max(l.reserveTime, l.admitTime-RateBurst/2, now-reservationLength) - now
+	// With a fixed bound, the brokers whose turns have just ended would take every opening.
+	l.lotteryTicket += 40503 // 2^16 divided by the golden ratio
+	if delay > MaxReservationDelay-MaxReservationDelay/2*time.Duration(l.lotteryTicket)>>16 {
+		return 0, MaxReservationDelay / 2
+	}
+	reservedCount = min(count, max(int(reservationLength/interval), 1))
+	l.reserveTime = now + delay + time.Duration(reservedCount)*interval
+	return reservedCount, delay
+}
+
+// IsIdle reports whether l acts like the zero value.
+func (l *RateLimit) IsIdle(now time.Duration) bool {
+	return max(l.admitTime, l.reserveTime+reservationLength) <= now
+}

@@ -1,0 +1,200 @@
+package server
+
+import (
+	"bytes"
+	"container/list"
+	"maps"
+	"math"
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/flow"
+)
+
+const (
+	// maxRateQueueBytes bounds the waiting commits, far below a user's share of a leaf. So its renewals and reads always have memory.
+	maxRateQueueBytes = 4 << 20
+	// rateQueueLinger is how long a user's commits need reservations after the last sign of a limit.
+	rateQueueLinger = time.Second
+	// minReleaseInterval bounds the wakeups of a queue.
+	minReleaseInterval = 500 * time.Microsecond
+	reserveTimeout     = time.Second
+)
+
+// RateReserver is a Backend that passes wire.Reserve towards the leader, under the same rules.
+type RateReserver interface {
+	Reserve(message *wire.Reserve, done func(*wire.ReserveReply, error))
+}
+
+// rateTable makes the commits of a limited user wait at their first broker, where they hold no place in a send
+// window and a timeout is conclusive. It learns of a limit from a refusal, after which the client's retry waits here.
+type rateTable struct {
+	loop event.Loop
+	head *Head
+	// reserver is nil on a member, and limiter is used only there.
+	reserver RateReserver
+	limiter  *rateLimiter
+	// endTimes has, for each user, the time until which a commit enters a queue.
+	endTimes   map[uint32]time.Duration
+	queues     map[rateQueueKey]*rateQueue
+	queueBytes int
+}
+
+type rateQueueKey struct {
+	grantKey
+	isLarge bool
+}
+
+// rateQueue holds commits in arrival order until their reserved times.
+//
+// Invariant: it is in rateTable.queues exactly while its timer runs or its wire.Reserve is open.
+type rateQueue struct {
+	table                *rateTable
+	key                  rateQueueKey
+	commits              list.List // of *queuedCommit
+	callCount, byteCount int
+	timer                event.Timer
+	// reservedCount calls may be sent, interval apart, from nextTime on.
+	reservedCount      int
+	nextTime, interval time.Duration
+}
+
+// queuedCommit is the Request.queue of its request.
+type queuedCommit struct {
+	queue                *rateQueue
+	element              *list.Element
+	request              *Request
+	callCount, byteCount int
+	resume               func()
+}
+
+func newRateTable(loop event.Loop, head *Head, backend Backend, limiter *rateLimiter) *rateTable {
+	reserver, _ := backend.(RateReserver)
+	return &rateTable{
+		loop: loop, head: head, reserver: reserver, limiter: limiter, endTimes: map[uint32]time.Duration{}, queues: map[rateQueueKey]*rateQueue{},
+	}
+}
+
+func (t *rateTable) serveReserve(r *Request, message *wire.Reserve) {
+	switch {
+	case !r.connection.isBroker():
+		r.Fail(kv.Errorf(kv.CodePermissionDenied, "only a broker may reserve commits"))
+	case t.reserver != nil:
+		t.reserver.Reserve(message, forwardReply[*wire.ReserveReply](r))
+	default:
+		r.reply(t.limiter.reserveCommits(t.head.Policy, message, t.loop.TurnTime()))
+	}
+}
+
+// observeError takes the error of a commit or fence. If no limit caused it, the leader lets the user's next commits pass at once.
+func (t *rateTable) observeError(r *Request, err error) {
+	if t.reserver == nil || kv.CodeOf(err) != kv.CodeOverloaded || r.connection.isBroker() || r.receiveReply != nil || !t.head.Policy.HasGrants() {
+		return
+	}
+	user, now := r.GetRestrictedUser(), t.loop.TurnTime()
+	if t.endTimes[user] == 0 {
+		maps.DeleteFunc(t.endTimes, func(_ uint32, endTime time.Duration) bool { return endTime <= now })
+	}
+	t.endTimes[user] = max(t.endTimes[user], now+rateQueueLinger)
+}
+
+// needsReservation reports whether a client's commit must pass enqueueCommit. The leader cannot refuse a large one, which may bypass its servers.
+func (t *rateTable) needsReservation(r *Request, message *wire.Commit) bool {
+	user := r.GetRestrictedUser()
+	return t.reserver != nil && (t.loop.TurnTime() < t.endTimes[user] || user != 0 && len(message.Body) > wire.MaxSmallCommitBytes)
+}
+
+// enqueueCommit calls resume at the commit's reserved time, unless r finishes first.
+func (t *rateTable) enqueueCommit(r *Request, message *wire.Commit, resume func()) {
+	key := rateQueueKey{t.findGrant(r, message.Body), len(message.Body) > wire.MaxSmallCommitBytes}
+	added := &queuedCommit{queue: t.queues[key], request: r, callCount: wire.MeasureCommit(message.Body).CallCount, resume: resume}
+	added.byteCount = min(len(message.Body), wire.MaxSmallCommitBytes) + requestOverheadBytes
+	if added.queue == nil {
+		added.queue = &rateQueue{table: t, key: key}
+		added.queue.timer, t.queues[key] = t.loop.NewTimer(added.queue.releaseCommits), added.queue
+		added.queue.timer.Reset(0)
+	}
+	queue := added.queue
+	if !isWithinShare(queue.byteCount, t.queueBytes, maxRateQueueBytes) {
+		r.Fail(kv.Errorf(kv.CodeOverloaded, "%d commits of user %d already wait for its rate limit", queue.commits.Len(), key.user))
+		return
+	}
+	if !key.isLarge {
+		message.Body = bytes.Clone(message.Body) // It may alias the connection's read buffer.
+		r.ChargeCommitBody()
+	}
+	r.enterStage(stageQueue)
+	added.element, r.queue = queue.commits.PushBack(added), added
+	added.addToTotals(1)
+}
+
+// findGrant returns the longest grant that covers the first key that body writes.
+func (t *rateTable) findGrant(r *Request, body []byte) (key grantKey) {
+	if account := r.connection.account; account != nil {
+		key.user = account.user
+		wire.VisitWrittenKeys(body, func(written string) {
+			if key.prefix == "" {
+				key.prefix, _ = account.access.FindWritablePrefix(written)
+			}
+		})
+	}
+	return key
+}
+
+func (c *queuedCommit) addToTotals(sign int) {
+	c.queue.callCount += sign * c.callCount
+	c.queue.byteCount += sign * c.byteCount
+	c.queue.table.queueBytes += sign * c.byteCount
+}
+
+func (c *queuedCommit) remove(r *Request) {
+	c.queue.commits.Remove(c.element)
+	c.addToTotals(-1)
+	r.queue = nil
+}
+
+func (c *queuedCommit) describeTimeout() error {
+	return kv.Errorf(kv.CodeOverloaded, "the commit timed out while %d commits of user %d waited for its rate limit at this broker",
+		c.queue.commits.Len(), c.queue.key.user)
+}
+
+// releaseCommits sends the commits that are due, and then waits, reserves more, or removes the queue.
+func (q *rateQueue) releaseCommits() {
+	t, now := q.table, q.table.loop.Now()
+	for q.commits.Len() > 0 && q.reservedCount > 0 && q.nextTime <= now {
+		next, _ := q.commits.Front().Value.(*queuedCommit)
+		count := min(next.callCount, q.reservedCount)
+		q.reservedCount, q.nextTime = q.reservedCount-count, q.nextTime+time.Duration(count)*q.interval
+		next.remove(next.request)
+		next.resume()
+	}
+	switch {
+	case q.commits.Len() == 0:
+		delete(t.queues, q.key)
+	case q.reservedCount > 0:
+		q.timer.Reset(max(q.nextTime-now, minReleaseInterval))
+	default:
+		t.reserver.Reserve(&wire.Reserve{
+			Timeout: reserveTimeout, User: q.key.user, Prefix: q.key.prefix, Count: uint32(q.callCount), IsLarge: q.key.isLarge,
+		}, q.adoptReservation)
+	}
+}
+
+// adoptReservation sends all commits after an error, because the member enforces the limit.
+func (q *rateQueue) adoptReservation(reply *wire.ReserveReply, err error) {
+	if err != nil || reply.Interval <= 0 {
+		reply = &wire.ReserveReply{Count: math.MaxInt32}
+	}
+	t, delay := q.table, min(reply.Delay, flow.MaxReservationDelay)
+	q.reservedCount, q.nextTime, q.interval = int(reply.Count), t.loop.Now()+delay, reply.Interval
+	if endTime := q.nextTime + rateQueueLinger; reply.Interval > 0 && (delay > 0 || q.reservedCount < q.callCount) {
+		t.endTimes[q.key.user] = max(t.endTimes[q.key.user], endTime)
+	}
+	if delay > 0 {
+		q.timer.Reset(delay)
+	} else {
+		q.releaseCommits()
+	}
+}

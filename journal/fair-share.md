@@ -1,0 +1,52 @@
+# One user's small commits
+
+## Problem
+
+A user who kept 2,048 single puts in flight delayed everyone. `noisy --phases commits --read-rate 5000` at `small`, with all processes on 4 cores, one run each:
+
+| The heavy user's brokers | Its commits/s | Others' handoff p50, p99, ms | Without it |
+|---|---|---|---|
+| All | 73,000 | 12.7, 31 | 1.0, 2.9 |
+| A half that has no other jobs | 88,000 | 12.4, 31 | 0.8, 2.0 |
+| One | 81,000 | 11.5, 27 | 1.0, 2.3 |
+
+The placement makes no difference, so the queue is in the members. The [send windows](bursts.md) allow a lasting load 15 ms on purpose, and a broker that has only the heavy user cannot know of the others.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Smaller windows | Not built. A lone user would lose a fifth, and the least windows of 110 relays still hold 3,500 commits |
+| The state machine refuses past a bucket in log time | Not built. It is exact, but a refusal costs the log as much as a commit |
+| The leader holds the excess | Not built. Held commits fill the relays' windows, raise their usual latency, cause hedges, and end with an unknown outcome |
+| The leader only refuses | Not enough. A million ranks that retry every 150 ms are 6M requests a second |
+| Rates in the brokers' policy, divided among brokers | Not built. The division must follow the load, and the default limit changes every 10 ms |
+| The leader refuses, and the broker then reserves times | **Chosen.** A user below its limit pays nothing, the member needs no trust, and clients and brokers of 0.8.0 are limited too |
+
+The same mechanism serves `grant --rate`. Three paths needed more:
+
+- A merged commit counts its parts, and is refused whole unless all fit. Its ranks then wait singly.
+- The Redis gateway merges up to thousands of commands. The next command would time out behind that debt, so the member answers `too large`, on which the gateway already splits its group.
+- A large commit travels through a follower. A restricted user's therefore always takes a reservation, which the leader counts.
+
+Reservations reach at most 1 s ahead. With a fixed bound, a broker whose turn has just ended would take each opening, so the bound is drawn between 0.5 and 1 s.
+
+## The default limit
+
+Users are Unix users, and not directories as in the fair queue: one program that loads its own keys beside its own handoffs must keep the full rate.
+
+The first controller decided every 20 ms, and called an interval slow if a share of its samples exceeded a multiple of the usual latency. An idle machine, 4 cores, 8 s, one run each:
+
+| Multiple, share | Heavy user's commits/s | Others' p99 before, ms | Beside it | In its median second |
+|---|---|---|---|---|
+| 2, 1/4 | 11,000 | 5.7 | 15.5 | 12 |
+| 3, 1/4 | 25,000 | 5.4 | 13.8 | 12 |
+| 2, 1/10 | 11,000 | 4.9 | 23 | 7 |
+| 3, 1/10 | 20,000 | 6.8 | 12.2 | 10 |
+
+- **The light user was classed as heavy.** Once the heavy user was slowed, one step of a job of a few hundred ranks was half of an interval's commits. The light user was then limited itself, and did not count as present.
+  A limited user now counts with its earlier rate, and 1,024 commits of a burst are free.
+- **The first second had a p99 of 17 to 38 ms.** The first limit, a quarter of the rate, was still too high, and came after 60 ms. It is now an eighth, and intervals take 10 ms.
+- A unit test found that a light user's last commit before an idle time counted as present after it.
+
+A steady user must not pay for a slow disk, so nobody is limited below 1.25 times the rate that it had without slow commits. At the least limit the usual latency is learned again, which ends a limit that does not help.
