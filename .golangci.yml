@@ -83,7 +83,6 @@ linters:
             - holloway.example/rootcast/internal/platform/prefetch
             - holloway.example/rootcast/internal/member/recovery/rejoin
             - holloway.example/rootcast/internal/platform/slab
-            - holloway.example/rootcast/internal/platform/shabatch
             - holloway.example/rootcast/internal/model/wire
         state:
           list-mode: lax
@@ -220,7 +219,6 @@ linters:
             - holloway.example/rootcast/internal/platform/release
             - holloway.example/rootcast/internal/server
             - holloway.example/rootcast/internal/platform/slab
-            - holloway.example/rootcast/internal/platform/shabatch
             - holloway.example/rootcast/internal/platform/transport
         memory:
           list-mode: lax
@@ -229,7 +227,6 @@ linters:
           allow:
             - holloway.example/rootcast/internal/model/kv
             - holloway.example/rootcast/internal/platform/slab
-            - holloway.example/rootcast/internal/platform/shabatch
             - holloway.example/rootcast/internal/state/
             - holloway.example/rootcast/internal/model/tree
         node:
@@ -251,7 +248,6 @@ linters:
             - holloway.example/rootcast/internal/platform/mutation
             - holloway.example/rootcast/internal/server
             - holloway.example/rootcast/internal/platform/slab
-            - holloway.example/rootcast/internal/platform/shabatch
             - holloway.example/rootcast/internal/state/
             - holloway.example/rootcast/internal/platform/transport
         devcluster:

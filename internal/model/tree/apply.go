@@ -141,7 +141,6 @@ func compareSplitKey(prefix, suffix, key []byte) int {
 }
 
 func (b *builder) applyToChildren(parent *node, replacements []replacement, taskWrites int) {
-	previousCount := b.unhashedCount
 	parent.prefetchChild(replacements[0].index)
 	for index := range replacements {
 		if index+1 < len(replacements) {
@@ -149,10 +148,6 @@ func (b *builder) applyToChildren(parent *node, replacements []replacement, task
 		}
 		next := &replacements[index]
 		next.tree = b.applyWrites(parent.getChild(next.index), next.writes, taskWrites)
-	}
-	if b.unhashedCount-previousCount >= maxUnhashedNodes {
-		b.hashReplacements(replacements)
-		b.unhashedCount = previousCount
 	}
 }
 
@@ -167,10 +162,7 @@ func (b *builder) applyInParallel(parent *node, replacements []replacement, task
 			start, writeCount = index+1, 0
 		}
 	}
-	b.fork(len(tasks), func(worker *builder, index int) {
-		worker.applyToChildren(parent, tasks[index], taskWrites)
-		worker.hashReplacements(tasks[index])
-	})
+	b.fork(len(tasks), func(worker *builder, index int) { worker.applyToChildren(parent, tasks[index], taskWrites) })
 	return replacements
 }
 
@@ -189,7 +181,7 @@ func (b *builder) applyToLeaf(leaf *node, writes []write, taskWrites int) subtre
 		if last < len(writes) {
 			end, _ = leaf.encoding().search(writes[last].key)
 		}
-		parts[index] = worker.hashSubtree(worker.mergeWrites(leaf, start, end, writes[first:last]))
+		parts[index] = worker.mergeWrites(leaf, start, end, writes[first:last])
 	})
 	return b.concatenate(parts)
 }
@@ -290,5 +282,5 @@ func (b *builder) patchChildren(parent subtree, replacements []replacement, shap
 	}
 	e.setTotals(sum)
 	*inner.footprint() = footprint
-	return subtree{node: inner, hash: b.startHash(inner), shape: parent.shape}
+	return subtree{node: inner, hash: inner.computeHash(), shape: parent.shape}
 }

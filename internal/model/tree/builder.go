@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"holloway.example/rootcast/internal/platform/shabatch"
 	"holloway.example/rootcast/internal/platform/slab"
 )
 
@@ -39,12 +38,6 @@ type builder struct {
 	// release adds these to the build's.
 	retired  retiredNodes
 	replaced Replacement
-
-	// unhashedCount grows with each deferred hash. The other fields are buffers of hashReplacements.
-	unhashedCount int
-	unhashed      [][]shabatch.Task // by level
-	rootHashes    [maxChildCount]Hash
-	hasher        shabatch.Hasher
 }
 
 // maxPooledNodes bounds the list of retired nodes that an idle builder keeps.
@@ -214,7 +207,7 @@ func (b *builder) encodeGroup(groupShape shape, records []record) subtree {
 	} else {
 		result.node = b.encodeInner(records)
 	}
-	result.hash = b.startHash(result.node)
+	result.hash = result.node.computeHash()
 	return result
 }
 

@@ -51,7 +51,6 @@ type retiredNodes struct {
 // build is the construction of one generation, by any number of builders.
 type build struct {
 	seed, number uint64
-	defersHashes bool
 
 	mutex   sync.Mutex
 	retired retiredNodes
@@ -79,9 +78,9 @@ func buildFirst(seed uint64, construct func(*builder) subtree) Tree {
 func (t Tree) buildSuccessor(nodeCount int, change func(*builder) subtree) builtTree {
 	defer runtime.KeepAlive(t.handle)
 	current := t.handle.generation
-	next := &build{seed: t.seed, number: current.number + 1, defersHashes: true, retired: retiredNodes{nodes: make([]allocation, 0, nodeCount)}}
+	next := &build{seed: t.seed, number: current.number + 1, retired: retiredNodes{nodes: make([]allocation, 0, nodeCount)}}
 	b := acquireBuilder(next)
-	root := b.hashSubtree(b.fillEmpty(change(b)))
+	root := b.fillEmpty(change(b))
 	b.release()
 
 	// Nodes that the build both allocated and retired were never visible.

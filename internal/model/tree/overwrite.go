@@ -46,6 +46,6 @@ func (b *builder) overwriteEntries(leaf subtree, writes []write) (result subtree
 	copy(e[target:], old[source:])
 	e.setTotals(sum)
 	*result.node.footprint() = footprint
-	result.hash, result.shape.weight = b.startHash(result.node), uint16(weight)
+	result.hash, result.shape.weight = result.node.computeHash(), uint16(weight)
 	return result, true
 }
