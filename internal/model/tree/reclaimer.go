@@ -15,6 +15,10 @@ import (
 // oldest first: in the opposite order, a node would be passed on once for each generation that has it.
 const reclaimDelay = 5 * time.Millisecond
 
+// A release in the background keeps the free memory that the load would use again within reuseTime, which is about two
+// collections. Releasing it would interrupt every thread, and split its huge pages.
+const reuseTime = 2 * time.Second
+
 // cleanupPollInterval separates the checks of Reclaim: the runtime offers no way to wait for its cleanups.
 const cleanupPollInterval = 100 * time.Microsecond
 
@@ -26,6 +30,22 @@ type generationQueue struct {
 	releaseMutex sync.Mutex
 	// swept holds the unreachable generations that a Sweep still reads, oldest first. releaseMutex guards it.
 	swept []*generation
+	// allocationRate is also guarded by releaseMutex.
+	allocationRate rateMeter
+}
+
+// rateMeter measures the growth of a total over intervals of at least half of reuseTime.
+type rateMeter struct {
+	sampleTime                time.Time
+	sampledBytes, reusedBytes uint64
+}
+
+// measureReusedBytes returns the growth of totalBytes in reuseTime.
+func (m *rateMeter) measureReusedBytes(totalBytes uint64, now time.Time) uint64 {
+	if elapsed := now.Sub(m.sampleTime); elapsed >= reuseTime/2 {
+		*m = rateMeter{now, totalBytes, uint64(float64(totalBytes-m.sampledBytes) * reuseTime.Seconds() / elapsed.Seconds())}
+	}
+	return m.reusedBytes
 }
 
 var reclaimer generationQueue
@@ -38,7 +58,7 @@ func Reclaim() {
 	for queuedCount := samples[0].Value.Uint64(); samples[1].Value.Uint64() < queuedCount; metrics.Read(samples) {
 		time.Sleep(cleanupPollInterval)
 	}
-	reclaimer.releaseUnreachable()
+	reclaimer.releaseUnreachable(false)
 }
 
 func (q *generationQueue) addUnreachable(g *generation) {
@@ -46,16 +66,18 @@ func (q *generationQueue) addUnreachable(g *generation) {
 	defer q.queueMutex.Unlock()
 	q.unreachable = append(q.unreachable, g)
 	if len(q.unreachable) == 1 {
-		time.AfterFunc(reclaimDelay, q.releaseUnreachable)
+		time.AfterFunc(reclaimDelay, q.releaseInBackground)
 	}
 }
 
 func (q *generationQueue) endSweep(progress *sweepProgress) {
 	progress.isUnreachable.Store(true)
-	time.AfterFunc(reclaimDelay, q.releaseUnreachable)
+	time.AfterFunc(reclaimDelay, q.releaseInBackground)
 }
 
-func (q *generationQueue) releaseUnreachable() {
+func (q *generationQueue) releaseInBackground() { q.releaseUnreachable(true) }
+
+func (q *generationQueue) releaseUnreachable(keepsReusedMemory bool) {
 	q.releaseMutex.Lock()
 	defer q.releaseMutex.Unlock()
 	q.queueMutex.Lock()
@@ -73,5 +95,9 @@ func (q *generationQueue) releaseUnreachable() {
 	for _, g := range slices.Backward(q.swept) {
 		g.releasePassedNodes()
 	}
-	slab.ReleaseExcess()
+	var neededBytes uint64
+	if keepsReusedMemory {
+		neededBytes = q.allocationRate.measureReusedBytes(slab.ReadStats().AllocatedBytes, time.Now())
+	}
+	slab.ReleaseExcess(neededBytes)
 }

@@ -22,7 +22,7 @@ const (
 	// maxEarlySlabs bounds the slabs that are populated before they are needed: about two seconds of growth at peak.
 	maxEarlySlabs = 16 * slabsPerRegion
 	// minKeptSlabs, or a sixteenth of all slabs, may be empty and resident. That covers what one
-	// garbage collection frees, so that a steady load neither releases pages nor faults them.
+	// garbage collection frees at a moderate load, which then neither releases pages nor faults them.
 	minKeptSlabs = 512 << 20 / slabBytes
 )
 
@@ -108,9 +108,10 @@ func (p *slabPool) returnSlab(s *slab) {
 }
 
 // ReleaseExcess returns to the system the empty slabs and the free slots that a steady load would not need.
-func ReleaseExcess() {
-	trimSparseSlabs()
-	for s := pool.takeExcess(); s != nil; s = pool.takeExcess() {
+// It keeps at least neededBytes of each kind.
+func ReleaseExcess(neededBytes uint64) {
+	trimSparseSlabs(neededBytes)
+	for s := pool.takeExcess(neededBytes); s != nil; s = pool.takeExcess(neededBytes) {
 		// If this fails, the slab merely stays resident.
 		_ = unix.Madvise(s.trimToPages(0, slabBytes, os.Getpagesize()), unix.MADV_DONTNEED)
 		pool.mutex.Lock()
@@ -127,10 +128,10 @@ func (s *slab) trimToPages(start, end, pageBytes int) []byte {
 	return s.memory[start:][:(end-start)/pageBytes*pageBytes]
 }
 
-func (p *slabPool) takeExcess() *slab {
+func (p *slabPool) takeExcess(neededBytes uint64) *slab {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.resident) <= minKeptSlabs || len(p.resident) <= len(*p.slabs.Load())/16 {
+	if len(p.resident) <= max(minKeptSlabs, int(neededBytes/slabBytes)) || len(p.resident) <= len(*p.slabs.Load())/16 {
 		return nil
 	}
 	s := popLast(&p.resident)

@@ -86,11 +86,17 @@ func TestSparseSlabsReleaseTheirFreePages(t *testing.T) {
 			Free(filled.block)
 		}
 	}
-	ReleaseExcess()
-	residentBytes := 0
-	for s := range slabs {
-		residentBytes += countResidentBytes(t, s)
+	releaseAndMeasure := func(neededBytes uint64) (residentBytes int) {
+		ReleaseExcess(neededBytes)
+		for s := range slabs {
+			residentBytes += countResidentBytes(t, s)
+		}
+		return residentBytes
 	}
+	if residentBytes := releaseAndMeasure(3 * minKeptFreeBytes); residentBytes < len(blocks)*size {
+		t.Errorf("%d bytes are resident while the load needs them, expected at least %d", residentBytes, len(blocks)*size)
+	}
+	residentBytes := releaseAndMeasure(0)
 	if limit := (len(blocks)/keepInterval + 100) * 2 * unix.Getpagesize(); residentBytes > limit {
 		t.Errorf("%d bytes are resident, expected at most %d: two pages for each block", residentBytes, limit)
 	}
@@ -128,7 +134,10 @@ func TestEmptySlabsAreReusedAndReleased(t *testing.T) {
 		for _, block := range blocks {
 			Free(block)
 		}
-		ReleaseExcess()
+		if ReleaseExcess((minKeptSlabs + 50) * slabBytes); size == MaxBytes && len(pool.resident) != minKeptSlabs+50 {
+			t.Errorf("size %d: %d slabs are empty and resident while the load needs them, expected %d", size, len(pool.resident), minKeptSlabs+50)
+		}
+		ReleaseExcess(0)
 		if slabCount := len(*pool.slabs.Load()); len(pool.resident) != minKeptSlabs || slabCount > minKeptSlabs+4*slabsPerRegion {
 			t.Errorf("size %d: %d of %d slabs are empty and resident, expected %d", size, len(pool.resident), slabCount, minKeptSlabs)
 		}

@@ -17,14 +17,14 @@ func (c *class) setResidentFreeCount(s *slab, count int) {
 
 // trimSparseSlabs releases the pages of free slots. Blocks never move and a slot serves only its
 // class, so a few surviving blocks would otherwise keep each class resident at its own peak.
-func trimSparseSlabs() {
+func trimSparseSlabs(neededBytes uint64) {
 	freeBytes := 0
 	for _, c := range classes {
 		c.mutex.Lock()
 		freeBytes += c.residentFreeCount * c.size
 		c.mutex.Unlock()
 	}
-	if freeBytes <= minKeptFreeBytes || uint64(freeBytes) <= ReadStats().LiveBytes/4 {
+	if uint64(freeBytes) <= max(minKeptFreeBytes, neededBytes, ReadStats().LiveBytes/4) {
 		return
 	}
 	for _, c := range classes {
