@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"runtime"
 	"slices"
 	"sort"
@@ -14,13 +15,18 @@ const (
 	minSortTaskWrites = 2048
 	// samplesPerBucket is the number of sampled keys behind each boundary between two buckets.
 	samplesPerBucket = 16
+	// minPartitionedKeys is the least number of keys that sortByHeads partitions.
+	minPartitionedKeys = 6
 )
 
 // sortKey stands for a write during sorting. It has no pointers, and most comparisons read nothing else.
 type sortKey struct {
-	head  [2]uint64 // the bytes of the key that follow the common prefix, padded with zeros
+	head  sortHead
 	index int
 }
+
+// sortHead holds the bytes of a key that follow the common prefix, padded with zeros. Unlike an array, it is kept in registers.
+type sortHead struct{ high, low uint64 }
 
 // sortWrites returns the last write of each key, in key order. It leaves writes unchanged.
 func sortWrites(writes []write) []write {
@@ -93,14 +99,14 @@ func sortBucket(writes []write, keys []sortKey) []sortKey {
 	for index := range keys {
 		var padded [16]byte
 		copy(padded[:], writes[keys[index].index].key[len(prefix):])
-		keys[index].head = [2]uint64{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+		keys[index].head = sortHead{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
 	}
-	slices.SortFunc(keys, func(left, right sortKey) int {
+	sortByHeads(keys, 2*bits.Len(uint(len(keys))), func(left, right sortKey) int {
 		switch {
-		case left.head[0] != right.head[0]:
-			return cmp.Compare(left.head[0], right.head[0])
-		case left.head[1] != right.head[1]:
-			return cmp.Compare(left.head[1], right.head[1])
+		case left.head.high != right.head.high:
+			return cmp.Compare(left.head.high, right.head.high)
+		case left.head.low != right.head.low:
+			return cmp.Compare(left.head.low, right.head.low)
 		}
 		return cmp.Or(bytes.Compare(writes[left.index].key, writes[right.index].key), right.index-left.index)
 	})
@@ -108,4 +114,39 @@ func sortBucket(writes []write, keys []sortKey) []sortKey {
 	return slices.CompactFunc(keys, func(left, right sortKey) bool {
 		return left.head == right.head && bytes.Equal(writes[left.index].key, writes[right.index].key)
 	})
+}
+
+// sortByHeads is slices.SortFunc for an order that agrees with that of the heads. Its first maxDepth
+// levels of quicksort have no branch that depends on the keys, which halves the time.
+func sortByHeads(keys []sortKey, maxDepth int, compare func(left, right sortKey) int) {
+	for ; len(keys) >= minPartitionedKeys && maxDepth > 0; maxDepth-- {
+		least, pivot, greatest := keys[0].head, keys[len(keys)/2].head, keys[len(keys)-1].head
+		if greatest.countIfBelow(least) != 0 {
+			least, greatest = greatest, least
+		}
+		if pivot.countIfBelow(least) != 0 {
+			pivot = least
+		} else if greatest.countIfBelow(pivot) != 0 {
+			pivot = greatest
+		}
+		lessCount := 0
+		for index := range keys {
+			key := keys[index]
+			keys[index], keys[lessCount] = keys[lessCount], key
+			lessCount += key.head.countIfBelow(pivot)
+		}
+		if lessCount == 0 {
+			break // Many heads are equal.
+		}
+		sortByHeads(keys[:lessCount], maxDepth-1, compare)
+		keys = keys[lessCount:]
+	}
+	slices.SortFunc(keys, compare)
+}
+
+// countIfBelow returns 1 if h is below other, and otherwise 0.
+func (h sortHead) countIfBelow(other sortHead) int {
+	_, borrow := bits.Sub64(h.low, other.low, 0)
+	_, borrow = bits.Sub64(h.high, other.high, borrow)
+	return int(borrow)
 }
