@@ -2,11 +2,7 @@ package tree
 
 import (
 	"bytes"
-	"runtime"
-	"slices"
 	"sort"
-	"sync"
-	"sync/atomic"
 
 	"holloway.example/rootcast/internal/platform/prefetch"
 )
@@ -23,54 +19,6 @@ type replacement struct {
 	index  int
 	writes []write // the writes that produce tree, if any do
 	tree   subtree
-}
-
-const (
-	// minTaskWrites is the least number of scattered writes that pays for one more goroutine, and its wakeup.
-	minTaskWrites = 48
-	// minLeafTaskWrites is the same for writes into one leaf, which cost far less each.
-	minLeafTaskWrites = 1024
-	// tasksPerProcessor evens out tasks of unequal cost.
-	tasksPerProcessor = 2
-)
-
-// computeTaskWrites returns the number of writes that one goroutine takes from a batch.
-func computeTaskWrites(writeCount int) int {
-	return max(minTaskWrites, writeCount/(tasksPerProcessor*runtime.GOMAXPROCS(0)))
-}
-
-// runTasks calls task for each index below taskCount, concurrently, and waits for all.
-//
-// The caller and its helpers claim tasks from one counter. A helper whose thread
-// is slow to wake therefore delays nothing: the caller runs that task itself.
-func runTasks(taskCount int, task func(index int)) {
-	if taskCount == 1 {
-		task(0)
-		return
-	}
-	var claimedCount atomic.Int64
-	var tasks sync.WaitGroup
-	tasks.Add(taskCount)
-	claimTasks := func() {
-		for index := int(claimedCount.Add(1)) - 1; index < taskCount; index = int(claimedCount.Add(1)) - 1 {
-			task(index)
-			tasks.Done()
-		}
-	}
-	for range min(taskCount, runtime.GOMAXPROCS(0)) - 1 {
-		go claimTasks()
-	}
-	claimTasks()
-	tasks.Wait()
-}
-
-// fork is runTasks with a builder for each task.
-func (b *builder) fork(taskCount int, task func(worker *builder, index int)) {
-	runTasks(taskCount, func(index int) {
-		worker := acquireBuilder(b.build)
-		task(worker, index)
-		worker.release()
-	})
 }
 
 func (n *node) getChild(index int) subtree {
@@ -97,8 +45,8 @@ func (n *node) prefetchChildHeads() {
 	prefetch.Each(addresses, headLineCount)
 }
 
-// applyWrites returns tree with the writes applied. They are sorted, have
-// distinct keys, and are divided among goroutines in runs of about taskWrites.
+// applyWrites returns tree with the writes applied. They are sorted and have
+// distinct keys. Those of one leaf are divided among goroutines in runs of about taskWrites.
 func (b *builder) applyWrites(tree subtree, writes []write, taskWrites int) subtree {
 	if tree.shape.level == 0 {
 		b.retire(tree.node)
@@ -109,9 +57,6 @@ func (b *builder) applyWrites(tree subtree, writes []write, taskWrites int) subt
 	}
 	var buffer [4]replacement
 	replacements := partitionWrites(buffer[:0], tree.node, writes)
-	if len(replacements) > 1 && len(writes) >= 2*taskWrites {
-		return b.replaceChildren(tree, b.applyInParallel(tree.node, slices.Clone(replacements), taskWrites))
-	}
 	b.applyToChildren(tree.node, replacements, taskWrites)
 	return b.replaceChildren(tree, replacements)
 }
@@ -149,21 +94,6 @@ func (b *builder) applyToChildren(parent *node, replacements []replacement, task
 		next := &replacements[index]
 		next.tree = b.applyWrites(parent.getChild(next.index), next.writes, taskWrites)
 	}
-}
-
-// applyInParallel is applyToChildren on several goroutines. It returns replacements.
-func (b *builder) applyInParallel(parent *node, replacements []replacement, taskWrites int) []replacement {
-	var tasks [][]replacement
-	start, writeCount := 0, 0
-	for index := range replacements {
-		writeCount += len(replacements[index].writes)
-		if writeCount >= taskWrites || index == len(replacements)-1 {
-			tasks = append(tasks, replacements[start:index+1])
-			start, writeCount = index+1, 0
-		}
-	}
-	b.fork(len(tasks), func(worker *builder, index int) { worker.applyToChildren(parent, tasks[index], taskWrites) })
-	return replacements
 }
 
 func (b *builder) applyToLeaf(leaf *node, writes []write, taskWrites int) subtree {

@@ -249,7 +249,7 @@ func applyBatch(base Tree, writes []write, deletedPrefixes *kv.PrefixSet) builtT
 		if len(writes) == 0 {
 			return root
 		}
-		return b.applyWrites(root, writes, computeTaskWrites(len(writes)))
+		return b.applyInParallel(root, writes)
 	})
 	built.tree.logDeletions(deletions)
 	return built
