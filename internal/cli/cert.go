@@ -97,7 +97,8 @@ A denial cannot be withdrawn. A later "cert issue NAME" makes a certificate that
 			// A denial must be possible without a majority, so this failure is no error.
 			if err := adminclient.DenyInStore(ctx, clusterFile, names, func(string) {}); err != nil {
 				command.PrintErrf("Warning: the store has not confirmed the denial: %v\n", err)
-				return printSuccessMessage(command, "Updated only %s. The denial applies once you copy it to the nodes and reload them.", clusterFile)
+				return printSuccessMessage(command, "Updated only %s. The denial applies, permanently, once you copy it to the nodes and reload them.\n"+
+					"If it was a mistake, delete it from the end of that file first.", clusterFile)
 			}
 			return printSuccessMessage(command, "Updated %s and the store (names: %d). The nodes learn the denial from the store.", clusterFile, len(names))
 		},

@@ -78,15 +78,20 @@ func recordRoles(command *cobra.Command, result adminclient.ChangeResult, change
 	}
 }
 
+// listUndeniedMember returns name unless the cluster file denies its newest certificate. It fails if name was never a member's.
+func listUndeniedMember(command *cobra.Command, name string) ([]string, error) {
+	cluster, err := config.Load(getClusterFile(command))
+	if err != nil {
+		return nil, err
+	}
+	return cluster.ListUndeniedMembers(config.CredentialsDirectory(getClusterFile(command)), []string{name})
+}
+
 // denyRemovedMember denies the certificates of name in the cluster file and in the store, and deletes its credentials.
 func denyRemovedMember(ctx context.Context, command *cobra.Command, name string) error {
 	clusterFile := getClusterFile(command)
 	directory := config.CredentialsDirectory(clusterFile)
-	cluster, err := config.Load(clusterFile)
-	if err != nil {
-		return err
-	}
-	undenied, err := cluster.ListUndeniedMembers(directory, []string{name})
+	undenied, err := listUndeniedMember(command, name)
 	if err == nil && len(undenied) > 0 {
 		err = config.DenyCertificates(clusterFile, directory, undenied)
 	}

@@ -155,7 +155,11 @@ The command is safe to interrupt and to repeat.`,
 			return errors.New("NAME is empty: expected a member's name")
 		}
 		if *shouldDeny {
-			if _, err := checkDenialSupport(ctx, command, admin); err != nil {
+			_, err := listUndeniedMember(command, name)
+			if err == nil {
+				_, err = checkDenialSupport(ctx, command, admin)
+			}
+			if err != nil {
 				return err
 			}
 		}
