@@ -35,3 +35,8 @@ The leader refuses a denial that would cost the majority, and hands over before 
 - A client cannot tell the store before it sends a request. A former member that holds a trial, with a certificate that is not denied, can answer a client with an old roster, as it can one with an old file.
 - An empty member still needs a file that lists one current member. Accepting any majority that dials it would let omitted machines capture a member that was emptied for a restore.
 - A broker that a relay of release 0.8.0 serves learns nothing.
+
+## Cost
+
+`cert deny` of 12,000 names took 3.7 s on shared cores, most of it CPU time of the command. Three members and four brokers applied the denials within 25 ms of each other.
+The roster file then has 444 KB, and a leaf's resident memory rose from 26 to 35 MB, measured one second later while its load was starting.

@@ -47,3 +47,15 @@ The model gained demotions that leave three voters or more, at any time and of a
 
 200,000 random schedules (21 million steps) on 4 and 5 machines cover 4 changes, 3 disk losses, 3 reboots, a power loss and 6 elections.
 The model has at most five machines, so 5 voters and a spare are covered only by the simulation and by real processes.
+
+The simulation ran 1,000 schedules with spares. One failed, without a fault in effect: an allgather was released 10 ms after one caller's deadline, and that caller's read of the values timed out.
+`test/faults` passed 24 runs with a spare and a delay of 1 s, of which 22 had a promotion.
+
+Trials with real processes, a cluster file for each machine, and about 2,300 checked handoffs a second, on shared cores:
+
+| Trial | Result |
+|---|---|
+| The leader is killed, with the default delay | The spare votes after 60.7 s, and there are four voters for 50 ms. No handoff fails, and none of that second takes over 150 ms |
+| The leader is killed at the proposal, or after the promotion, twice each | Two machines are then down, so writes wait for its restart. The next leader completes the swap, and no handoff fails |
+| The spare has room for 120 of 300 MiB | It is not promoted, and the log names both sizes. It is after a restart with more memory |
+| Two of five voters are dead, and a third reboots | One empty member at a dead address changes nothing. With both, writes resume under the same store ID. Three empty ones need `force-recover` |
