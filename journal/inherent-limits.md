@@ -1,4 +1,4 @@
-# Three known issues that are limits
+# Known issues that are limits
 
 In each, a process would have to tell apart two situations that look the same to it and need opposite answers. None gives a wrong read or loses a write.
 
@@ -38,3 +38,9 @@ One relay has refused the write, and the other has not. That one may be about to
 
 A longer wait for the second relay would lower the frequency, and delay every retry; a paused relay outlasts any wait. Without hedges, a write to a paused relay has an unknown outcome too.
 [The observed frequency](bugs/hedged-write-unknown-without-majority.md) was 3 of 1,120 writes on an overloaded machine. Why those three had no second refusal was not traced, so some occurrences may be avoidable.
+
+## A node-redis program that never pauses stays refused
+
+Stated in docs/redis.md. After a failure, a client that sends 16 KiB in every iteration of its event loop is either draining one long pipeline, whose writes must be refused,
+or issuing new writes. RESP has no mark between them, and the bytes and their timing are the same. [Measured](redis-failed-pipelines.md#node-redis): 0.8.0 served 39 of 40 new pipelines,
+and therefore also applied 984 of 1,000 writes behind a failure. Ending the connection does not help, since node-redis sends its unsent commands on the next one.

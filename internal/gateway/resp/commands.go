@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 )
@@ -16,13 +17,15 @@ type command struct {
 	endsTransaction bool
 	// keepsTransaction means that the refusal of the command after MULTI does not abort the transaction.
 	keepsTransaction bool
+	// returnsValues is set for a read whose reply can be much larger than the command.
+	returnsValues bool
 }
 
 const unlimited = maxArgumentCount
 
 var commands = map[string]command{
-	"GET":    {minArguments: 1, maxArguments: 1, parse: newKeyParser(stepGet)},
-	"MGET":   {minArguments: 1, maxArguments: unlimited, parse: newKeyParser(stepGetMany)},
+	"GET":    {minArguments: 1, maxArguments: 1, parse: newKeyParser(stepGet), returnsValues: true},
+	"MGET":   {minArguments: 1, maxArguments: unlimited, parse: newKeyParser(stepGetMany), returnsValues: true},
 	"EXISTS": {minArguments: 1, maxArguments: unlimited, parse: newKeyParser(stepExists)},
 	"STRLEN": {minArguments: 1, maxArguments: 1, parse: newKeyParser(stepLength)},
 	"SET":    {minArguments: 2, maxArguments: unlimited, parse: parseSet},
@@ -37,7 +40,7 @@ var commands = map[string]command{
 	"DECR":   {minArguments: 1, maxArguments: 1, parse: newAddParser(-1)},
 	"INCRBY": {minArguments: 2, maxArguments: 2, parse: newAddParser(1)},
 	"DECRBY": {minArguments: 2, maxArguments: 2, parse: newAddParser(-1)},
-	"SCAN":   {minArguments: 1, maxArguments: unlimited, run: (*connection).runScan},
+	"SCAN":   {minArguments: 1, maxArguments: unlimited, run: (*connection).runScan, returnsValues: true},
 
 	"MULTI":   {run: (*connection).runMulti, keepsTransaction: true},
 	"EXEC":    {maxArguments: unlimited, run: (*connection).runExec, endsTransaction: true},
@@ -58,14 +61,14 @@ var commands = map[string]command{
 	"ROOTCAST.OBSERVE":   {minArguments: 1, maxArguments: 1, run: (*connection).runObserve},
 	"ROOTCAST.READMODE":  {minArguments: 1, maxArguments: 1, run: (*connection).runReadMode},
 	"ROOTCAST.SYNC":      {run: (*connection).runSync},
-	"ROOTCAST.READ":      {minArguments: 2, maxArguments: unlimited, run: (*connection).runRead},
-	"ROOTCAST.WAITKEY":   {minArguments: 2, maxArguments: 2, run: (*connection).runWaitKey},
+	"ROOTCAST.READ":      {minArguments: 2, maxArguments: unlimited, run: (*connection).runRead, returnsValues: true},
+	"ROOTCAST.WAITKEY":   {minArguments: 2, maxArguments: 2, run: (*connection).runWaitKey, returnsValues: true},
 	"ROOTCAST.BARRIER":   {minArguments: 4, maxArguments: unlimited, run: (*connection).runBarrier},
 }
 
 // runCommand appends the command's reply, defers the command, or queues it in the transaction.
 func (c *connection) runCommand(arguments [][]byte) {
-	err := c.checkEnding()
+	err := cmp.Or(c.checkEnding(), c.checkReplyBudget(arguments[0]))
 	if err == nil && !c.tryDeferGet(arguments) {
 		err = c.dispatchCommand(arguments[0], arguments[1:])
 	}

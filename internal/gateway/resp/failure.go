@@ -12,6 +12,8 @@ const (
 	maxFinalReplyBytes = 30 << 10
 	// A full socket has at least minFullSocketBytes at the smallest SO_SNDBUF, unless it has several writes.
 	minFullSocketBytes = 2 << 10
+	// maxFailedReplyBytes lets the reads of an ordinary failed pipeline run.
+	maxFailedReplyBytes = maxWithheldBytes
 	// endLineFormat is invalid RESP. Clients report it for every command of the pipeline, so it must not deny that any was applied.
 	endLineFormat = "?reconnect: no command ran after this failure: %.512s\r\n"
 	// unsolicitedEndLineFormat may answer no command. hiredis must find it incomplete: a pool of redis-py keeps a connection whose
@@ -58,6 +60,15 @@ func (c *connection) checkGuard() error {
 		return errBehindFailure
 	case c.state != stateServing:
 		return errFailedTransaction
+	}
+	return nil
+}
+
+// checkReplyBudget refuses a command that returns values once a failed pipeline has had maxFailedReplyBytes of replies. Tasks that
+// keep reading large values always leave a reply unread, so no retry would end the pipeline. go-redis has no such tasks on one connection.
+func (c *connection) checkReplyBudget(rawName []byte) error {
+	if c.output.failedReplyBytes > maxFailedReplyBytes && !c.isGoRedis() && commands[parseKeyword(rawName)].returnsValues {
+		return errBehindFailure
 	}
 	return nil
 }

@@ -98,6 +98,7 @@ func (c *connection) updateGuard() {
 		if guard.isArmed.Swap(false) && c.state < stateEnding {
 			c.burst = inputBurst{}
 		}
+		c.output.failedReplyBytes = 0
 		c.account.hasCommitted.Store(false)
 		c.account.waitBudget.isUsed.Store(false)
 		c.timeout.pipelineDeadline, c.isResend = time.Time{}, false

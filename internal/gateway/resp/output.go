@@ -43,6 +43,8 @@ type output struct {
 	// discardsReplies is set after the connection's last reply.
 	discardsReplies bool
 	withheld        withheldReplies
+	// failedReplyBytes counts the replies since the pipelineGuard was armed.
+	failedReplyBytes int
 	// isolatesLastSegment gives the last segment of the queue a write of its own, so that the kernel does not split it.
 	isolatesLastSegment atomic.Bool
 
@@ -62,6 +64,9 @@ func (o *output) getQueuedBytes() int {
 
 // flush empties the reply and the reservation. A failed write closes the socket.
 func (o *output) flush() {
+	if o.socket.guard.isArmed.Load() {
+		o.failedReplyBytes += countBytes(o.segments) + len(o.buffer)
+	}
 	o.withholdReply()
 	o.writeReply()
 }
