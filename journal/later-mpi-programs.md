@@ -30,7 +30,7 @@ and a PMIx program after one that fetched another node's data without a collecti
 - Direct modex after a collecting program sends the launcher no request, because OpenPMIx answers from its copy. It was first left undetected.
   It shows as a first fence without data, at the end of MPI_Init. With `async_mpi_init` that fence is skipped too, so the program may fail on a stale address, or is refused after `--timeout`.
   With `async_modex` alone, Open MPI 4 collects data in the background and can read the old copy first: three programs in turn crashed, hung or passed, and crashed on 0.8.0 too.
-  No request shows that mode, so the launcher reads the environment of a later program's first client. That mode is not detected if only a parameter file sets it.
+  No request shows that mode, so the launcher reads the environment of a later program's first client. A parameter file is [overridden](bugs/async-modex-in-file-is-not-refused.md).
   The same rules refuse a later PMIx program that is not MPI and collects no data.
 - OpenPMIx reports a lost client after 1 s. Waiting for that let a short program finish on one rank and be killed on another, on a loaded machine.
   So at a rank's second connection, the launcher also compares its count of active clients with the processes that still hold their sockets.

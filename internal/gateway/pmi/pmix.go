@@ -287,6 +287,8 @@ func (s *pmixServer) checkConnectionCount(exitedRank int) error {
 func (s *pmixServer) buildEnvironment(rank int) []string {
 	// Open MPI 4 uses PMIx only under the launchers that it detects, so these turn the detection off.
 	defaults := []string{"OMPI_MCA_schizo=ompi", "OMPI_MCA_ess=pmi", "OMPI_MCA_pmix=^s1,s2,cray,flux,isolated"}
+	// This overrides parameter files, so that checkAsyncModex can find the mode in a program's environment.
+	defaults = append(defaults, asyncModexVariable+"=0")
 	// MPICH 5 aborts if it finds the variables of both protocols and is not told which to use.
 	defaults = append(defaults, "MPIR_CVAR_PMI_VERSION=1")
 	// In /dev/shm itself, these files would outlast a killed rank, and collide between two launchers on one host.

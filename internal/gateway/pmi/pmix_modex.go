@@ -7,8 +7,8 @@ import (
 	"sync"
 )
 
-// asyncModexVariable makes Open MPI read other ranks' data without waiting for a fence.
-const asyncModexVariable = "OMPI_MCA_pmix_base_async_modex"
+// asyncModexVariable makes Open MPI read other ranks' data without waiting for a fence. It accepts both names.
+const asyncModexVariable, longAsyncModexVariable = "OMPI_MCA_pmix_base_async_modex", "OMPI_MCA_opal_pmix_base_async_modex"
 
 // modexHistory records how the node's programs got the data of other nodes. OpenPMIx keeps that data for the whole job, and only
 // a fence that collects data replaces it. So a later program with direct modex would get the addresses of an earlier one.
@@ -69,6 +69,6 @@ func (s *pmixServer) checkAsyncModex(program int) error {
 }
 
 func enablesAsyncModex(variable string) bool {
-	value, isFound := strings.CutPrefix(variable, asyncModexVariable+"=")
-	return isFound && !slices.Contains([]string{"", "0", "f", "false", "n", "no", "disabled"}, strings.ToLower(value))
+	name, value, _ := strings.Cut(variable, "=")
+	return (name == asyncModexVariable || name == longAsyncModexVariable) && !slices.Contains([]string{"", "0", "f", "false", "n", "no", "disabled"}, strings.ToLower(value))
 }
