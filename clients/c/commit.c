@@ -74,14 +74,22 @@ rootcast_status check_txn(rootcast_txn txn) {
   return check_limit("commit size in bytes", measure_txn(txn), MAX_COMMIT_BYTES);
 }
 
+// Is kv.CommitMeter.CountCommit, and returns a sequence that wire.CommitID.isOccasional reads likewise.
+static uint64_t select_sequence(rootcast_session *session) {
+  const int64_t now = read_clock(), end_time = session->commits_end_time, max_debt = (MAX_OCCASIONAL_COMMITS - 1) * OCCASIONAL_INTERVAL;
+  const int64_t debt = end_time > now ? end_time - now : 0;
+  session->commits_end_time = now + (debt < max_debt ? debt : max_debt) + OCCASIONAL_INTERVAL;
+  return debt <= max_debt ? 1 : MAX_OCCASIONAL_COMMITS + 1;
+}
+
 // Encodes a wire.CommitBody with a new, random ID, which is a wire.NewPartID unless merge_group is zero.
-static void encode_body(struct buffer *body, rootcast_txn txn, uint64_t log_index, uint64_t merge_group) {
+static void encode_body(rootcast_session *session, struct buffer *body, rootcast_txn txn, uint64_t log_index, uint64_t merge_group) {
   uint64_t id[2];
   fill_random(id, sizeof id);
   if (merge_group != 0) id[0] = htole64(merge_group);
   body->size = 0;
   append_raw(body, id, sizeof id);
-  append_uint(body, merge_group != 0 ? PART_FLAG : 1); // ID.Sequence
+  append_uint(body, merge_group != 0 ? PART_FLAG : select_sequence(session)); // ID.Sequence
   append_uint(body, log_index);
   append_uint(body, txn.condition_count);
   for (size_t index = 0; index < txn.condition_count; index++) {
@@ -204,7 +212,7 @@ static void send_commit(struct request *request, struct commit *commit) {
                                   commit->body_store, connection->store);
       return;
     }
-    encode_body(&commit->body, commit->txn, connection->log_index, merge_group);
+    encode_body(request->call->session, &commit->body, commit->txn, connection->log_index, merge_group);
     commit->body_store = connection->store;
   }
   if (merge_group != 0) request->timeout = limit_timeout(request, MAX_FENCE_TIMEOUT);

@@ -14,6 +14,8 @@
 #define MAX_READ_KEYS 10000
 #define MAX_BARRIER_SIZE 4194304
 #define MAX_TTL INT64_C(4233600000000000)
+#define MAX_OCCASIONAL_COMMITS 4
+#define OCCASIONAL_INTERVAL INT64_C(1000000000)
 #define REPORTS_SIZE_FLAG 32
 #define GATHER_SUFFIX "/.rootcast-allgather"
 #define GATHER_KEY_SUFFIX_BYTES 17
@@ -116,6 +118,7 @@ typedef enum {
   TYPE_COUNT_REPLY = 42,
   TYPE_RESERVE = 43,
   TYPE_RESERVE_REPLY = 44,
+  TYPE_ROSTER = 60,
 } message_type;
 
 // internal/model/wire.Mode

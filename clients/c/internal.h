@@ -159,6 +159,7 @@ struct rootcast_session {
   rootcast_token token; // store is set once, and version only grows
   // Set once the session has committed, observed a token, or read at Latest. It is set after token and read before it.
   atomic_bool is_established;
+  _Atomic int64_t commits_end_time; // kv.CommitMeter
   struct round *rounds;
 };
 

@@ -65,7 +65,7 @@ func (l *rateLimiter) admitCommit(policy *kv.Policy, body []byte, now time.Durat
 	}
 	// The leader paces large commits by their time. A fence's writes end a job's start, and cost far less than as many commits.
 	if len(body) <= wire.MaxSmallCommitBytes && !load.IsFence {
-		if limit, interval := l.share.FindLimit(load.User, now); limit != nil {
+		if limit, interval := l.share.FindLimit(load.User, now); limit != nil && (!load.IsOccasional || !l.share.ExemptCommit(load.User)) {
 			if !limit.CanAdmit(1, interval, now) {
 				return false, kv.Errorf(kv.CodeOverloaded, "user %d is limited to %d commits a second while more would delay other users", load.User, time.Second/interval)
 			}

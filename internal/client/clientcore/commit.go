@@ -179,6 +179,8 @@ func (c *Commit) PrepareAttempt(ctx context.Context, connection *Connection, tim
 		c.Body.ID = wire.CommitID{Client: client.ID, Sequence: client.commitSequence.Add(1)}
 		if c.mergeGroup != 0 {
 			c.Body.ID = wire.NewPartID(c.mergeGroup, c.Body.ID)
+		} else if c.session.commits.CountCommit(c.attemptStartTime) || c.Body.Txn.IsOccasional {
+			c.Body.ID.MarkOccasional()
 		}
 		c.Body.RecentIndex = connection.logIndex.Load()
 		if !c.IsStreamed {

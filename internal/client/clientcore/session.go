@@ -23,6 +23,7 @@ type Session struct {
 	version atomic.Uint64
 	// isEstablished is set once the session has committed, was handed a token, or has read at Latest.
 	isEstablished atomic.Bool
+	commits       kv.CommitMeter
 
 	mutex  sync.Mutex
 	rounds map[barrierKey]joinedRound // unresolved barrier rounds; nil when there are none

@@ -66,6 +66,7 @@ type connection struct {
 	// isInterrupted refuses further writes. writeMutex is held during a write's reads and commit.
 	isInterrupted atomic.Bool
 	writeMutex    sync.Mutex
+	commits       kv.CommitMeter
 
 	// isEstablished is set once the connection has read at Latest or committed. The
 	// user's session then covers what an earlier connection saw, even on another broker.

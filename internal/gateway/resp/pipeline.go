@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"time"
+
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/model/kv"
 )
@@ -149,6 +151,7 @@ func (c *connection) commit(session *client.Session, txn client.Txn, byteCount i
 	if !c.tryStartCommit() {
 		return client.CommitResult{}, client.ErrClosed
 	}
+	txn.IsOccasional = c.commits.CountCommit(time.Now())
 	result, err := commit(ctx, txn)
 	if err == nil {
 		c.markCurrent()

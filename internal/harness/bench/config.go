@@ -71,6 +71,7 @@ type config struct {
 	phases, metricsEndpoints                 []string
 	metricsInterval                          time.Duration
 	heavyConnectionCount                     int
+	hasOtherUser                             bool
 	reusesKeys                               bool
 	deadline                                 time.Duration
 	queueLength, workerCount, contenderCount int
@@ -110,6 +111,7 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.IntVar(&c.contenderCount, "contenders", 1000, "contenders for the lock in its phase lock_many")
 	flags.IntVar(&c.heavyConnectionCount, "heavy-connections", 200, "connections that send the largest commits in noisy")
 	flags.StringVar(&c.heavyPlacement, "heavy-placement", placementAll, "brokers of the small commits in noisy: all, one, or apart (a half that has no other jobs)")
+	flags.BoolVar(&c.hasOtherUser, "other-user", false, "add a second Unix user who commits 100 times a second, so that the workload is no lone user")
 	flags.DurationVar(&c.hopDelay, "hop-delay", 50*time.Millisecond, "delay that lag and restart inject at each hop")
 	flags.IntVar(&c.watchCount, "watches", 100_000, "idle watches in the second half of watch")
 	flags.IntVar(&c.leaseCount, "leases", 250_000, "live leases in the second half of lease")

@@ -230,7 +230,11 @@ func (g *generator) runOnCluster(ctx context.Context, open target.Opener) (err e
 	if err := g.prepareStore(ctx); err != nil {
 		return err
 	}
-	if err := workloads[g.config.Workload].run(g, ctx); err != nil {
+	stopOtherUser, err := g.startOtherUser(ctx)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(workloads[g.config.Workload].run(g, ctx), stopOtherUser()); err != nil {
 		return err
 	}
 	return errors.Join(context.Cause(ctx), g.deleteJobs(ctx))

@@ -11,17 +11,20 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"holloway.example/rootcast/internal/harness/bench/keyspace"
 	"holloway.example/rootcast/internal/harness/bench/target"
 	"holloway.example/rootcast/internal/model/kv"
 )
 
 const (
-	// heavyUserID is the Unix user of the activity "commits". No process needs to have it.
+	// heavyUserID is the Unix user of the activity "commits" and of --other-user. No process needs to have it.
 	heavyUserID = 61234
 	// defaultHeavyConcurrency is its number of commits in flight, and heavyKeyCount that of the keys that it overwrites.
 	defaultHeavyConcurrency = 2048
 	heavyKeyCount           = 100_000
+	otherUserInterval       = 10 * time.Millisecond
 )
 
 // The values of --heavy-placement, besides placementAll.
@@ -66,6 +69,31 @@ func (g *generator) connectHeavyUser(ctx context.Context, endpointIndexes []int)
 		sessions = append(sessions, &session{Session: created, endpointIndex: endpointIndex})
 	}
 	return sessions, nil
+}
+
+// startOtherUser starts the commits of --other-user, which are in no figure. stop returns the error that ended them early.
+func (g *generator) startOtherUser(ctx context.Context) (stop func() error, err error) {
+	if !g.config.hasOtherUser {
+		return func() error { return nil }, nil
+	}
+	sessions, err := g.connectHeavyUser(ctx, []int{0})
+	if err != nil {
+		return nil, fmt.Errorf("--other-user: %w", err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var writer errgroup.Group
+	writer.Go(func() error {
+		for sleep(ctx, otherUserInterval) == nil {
+			if _, err := sessions[0].Commit(ctx, []kv.Operation{{Kind: kv.OperationPut, Key: heavyPrefix + "other"}}); err != nil && ctx.Err() == nil {
+				return fmt.Errorf("--other-user: %w", err)
+			}
+		}
+		return nil
+	})
+	return func() error {
+		cancel()
+		return writer.Wait()
+	}, nil
 }
 
 // sendSmallCommits keeps --concurrency puts in flight for --duration, and returns the time until the last is answered.

@@ -12,7 +12,7 @@ import (
 // scalarGroups lists the constants that the C client uses, apart from enumerations. Their macros have the same names.
 var scalarGroups = []struct{ packagePath, names string }{
 	{kvPackage, `MaxKeyBytes MaxInlineBytes MaxValueBytes MaxCommitBytes MaxCommitOperations MaxReadKeys MaxBarrierSize MaxTTL
-		ReportsSizeFlag gatherSuffix gatherKeySuffixBytes nameSizeBits wordBytes`},
+		MaxOccasionalCommits occasionalInterval ReportsSizeFlag gatherSuffix gatherKeySuffixBytes nameSizeBits wordBytes`},
 	{wirePackage, `ProtocolVersion OldestRevision Revision LengthBytes MaxBoundBytes ValuePageBytes ManifestOffset lifetimeFlag
 		MaxPartBytes partFlag MaxFenceTimeout ticketBits`},
 	{valueHashPackage, "ChunkBytes ManifestHeaderBytes"},

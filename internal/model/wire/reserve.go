@@ -61,7 +61,21 @@ type CommitLoad struct {
 	// CallCount is the number of parts of a merged commit, that of the operations of merged Redis commands, and otherwise 1.
 	CallCount int
 	// IsFence is set for a merged commit.
-	IsFence bool
+	IsFence      bool
+	IsOccasional bool
+}
+
+// occasionalMarker ends the CommitID.Client of an occasional commit. The ID keeps 112 random bits.
+const occasionalMarker = "\xff\xff"
+
+// MarkOccasional records the result of kv.CommitMeter.
+func (id *CommitID) MarkOccasional() {
+	copy(id.Client[len(id.Client)-len(occasionalMarker):], occasionalMarker)
+}
+
+// isOccasional also holds for a client's first commits, and for the retry of a fence. A client that draws an ID for each commit selects its sequence.
+func (id *CommitID) isOccasional() bool {
+	return id.Sequence <= kv.MaxOccasionalCommits || id.IsPart() || string(id.Client[len(id.Client)-len(occasionalMarker):]) == occasionalMarker
 }
 
 // MeasureCommit describes an encoded CommitBody, in constant memory. The result is arbitrary if body is malformed.
@@ -76,7 +90,7 @@ func MeasureCommit(body []byte) CommitLoad {
 		}
 		isFirst = false
 	})
-	load.User = head.User
+	load.User, load.IsOccasional = head.User, head.ID.isOccasional()
 	return load
 }
 

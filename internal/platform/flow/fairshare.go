@@ -13,6 +13,8 @@ const (
 	minHeavyRate, maxHeavyCount = 5000, 8
 	// freeBurstCount commits above minHeavyRate pass before a user is limited.
 	freeBurstCount = 1024
+	// maxOccasionalCount occasional commits of a user pass while it stays heavy: four of each of a million ranks.
+	maxOccasionalCount = 4 << 20
 	// These divide the rate at which a user was limited into its first limit, its least one, and the increase in one interval.
 	firstLimitDivisor, minLimitDivisor, limitStepDivisor = 8, 16, 512
 	limitDecrease                                        = 0.95
@@ -46,6 +48,7 @@ type heavyUser struct {
 	harmlessRate         float64
 	// burstCount is the number of commits above minHeavyRate, up to freeBurstCount.
 	burstCount                 float64
+	occasionalCount            int
 	heavyEndTime, limitEndTime time.Duration
 }
 
@@ -58,6 +61,13 @@ func (f *FairShare) FindLimit(user uint32, now time.Duration) (*RateLimit, time.
 		return &heavy.RateLimit, max(time.Duration(float64(time.Second)/heavy.limit), 1)
 	}
 	return nil, 0
+}
+
+// ExemptCommit reports whether an occasional commit passes the limit that FindLimit has just returned.
+func (f *FairShare) ExemptCommit(user uint32) bool {
+	heavy := f.heavyUsers[user]
+	heavy.occasionalCount++
+	return heavy.occasionalCount <= maxOccasionalCount
 }
 
 // CountCommit follows FindLimit for an admitted commit. If isSampled, the caller passes its latency to ObserveLatency.
