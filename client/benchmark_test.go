@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"fmt"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -53,4 +55,49 @@ func BenchmarkGetMany(b *testing.B) {
 			b.ReportMetric(float64(getProcessCPUTime(b)-startCPUTime)/float64(b.N), "cpu-ns/op")
 		})
 	}
+}
+
+// BenchmarkReadBurst starts the reads of 16 cached addresses by many waiting goroutines at once, as a barrier does.
+func BenchmarkReadBurst(b *testing.B) {
+	const rankCount, peerCount = 12_500, 16
+	connection := testcluster.Dial(b, testcluster.Start(b, devcluster.Options{BrokerCount: 1}).Brokers[0])
+	ctx, session, keys := b.Context(), connection.NewSession(), make([]string, peerCount)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("cluster/jobs/large/%d/address", index)
+		if _, err := session.Put(ctx, keys[index], make([]byte, 256)); err != nil {
+			b.Fatal(err)
+		}
+	}
+	var round sync.WaitGroup
+	starts := make([]chan struct{}, rankCount)
+	for index := range starts {
+		starts[index] = make(chan struct{}, 1)
+		defer close(starts[index])
+		go func() {
+			for range starts[index] {
+				if _, err := session.GetMany(ctx, keys); err != nil {
+					b.Error(err)
+				}
+				round.Done()
+			}
+		}()
+	}
+	// The goroutines of a rank's process have their stacks already, and its heap has room for the replies.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	runRound := func() time.Duration {
+		runtime.GC()
+		startCPUTime := getProcessCPUTime(b)
+		round.Add(rankCount)
+		for _, start := range starts {
+			start <- struct{}{}
+		}
+		round.Wait()
+		return getProcessCPUTime(b) - startCPUTime
+	}
+	runRound()
+	var cpuTime time.Duration
+	for b.Loop() {
+		cpuTime += runRound()
+	}
+	b.ReportMetric(float64(cpuTime)/float64(b.N*rankCount), "cpu-ns/read")
 }

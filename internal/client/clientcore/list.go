@@ -138,7 +138,7 @@ func (l *listing) inspectPage() error {
 		return err
 	}
 	for key, item := range l.page.All() {
-		if err := validateItem(item); err != nil {
+		if err := validateItem(&item); err != nil {
 			return err
 		}
 		if item.IsChunked() {

@@ -116,8 +116,9 @@ func (s *Session) readEntries(
 		if err != nil {
 			return err
 		}
+		clear(entries)
 		for index, key := range keys {
-			entries[index] = newEntry(key, reply.Items[index], snapshot)
+			fillEntry(&entries[index], key, &reply.Items[index], snapshot)
 		}
 		return s.fetchChunkedValues(ctx, entries, reply.Items)
 	})
@@ -185,15 +186,15 @@ func validateItems(items []kv.Item, expectedCount int) error {
 	if len(items) != expectedCount {
 		return fmt.Errorf("%w: reply has %d items, expected %d", wire.ErrMalformed, len(items), expectedCount)
 	}
-	for _, item := range items {
-		if err := validateItem(item); err != nil {
+	for index := range items {
+		if err := validateItem(&items[index]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func validateItem(item kv.Item) error {
+func validateItem(item *kv.Item) error {
 	expectedBytes := int(item.Size)
 	if item.IsChunked() {
 		expectedBytes = len(wire.Hash{})

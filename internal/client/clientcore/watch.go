@@ -149,7 +149,7 @@ func validateChanges(request *wire.Watch, reply *wire.WatchReply) error {
 		return fmt.Errorf("%w: the changes after version %d end at version %d", wire.ErrMalformed, request.Since, reply.Version)
 	}
 	for _, listed := range reply.Entries {
-		if err := validateItem(listed.Item); err != nil {
+		if err := validateItem(&listed.Item); err != nil {
 			return err
 		}
 	}
