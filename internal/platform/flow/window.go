@@ -17,12 +17,15 @@ const loadedSampleDelay = 100 * time.Millisecond
 // burstDelay is the latency that a burst may add to other requests, so that a member works in larger batches.
 const burstDelay = 5 * time.Millisecond
 
+// additiveGrowth of the least limit is added in each round trip. Windows that share a queue thus converge, and none starves beside larger ones.
+const additiveGrowth = 0.4
+
 // Window bounds the cost of the requests that a broker has in flight to a member. A burst then waits in the
 // broker, where other jobs' requests can pass it, and not in the member's socket buffers, where it also delays Raft.
 //
 // The limit grows in each round trip while more than half of it is used and the latency is within burstDelay of the usual one,
 // and otherwise shrinks. So it does not bound throughput, whatever the round trip is. While it carries less than the usual
-// traffic needs, it ignores the latency, which other traffic may raise, and does not shrink. See journal/send-windows.md and journal/bursts.md.
+// traffic needs, it ignores the latency, which other traffic may raise, and does not shrink. See journal/{send-windows,bursts,window-jitter}.md.
 //
 // Invariant: outside resumeRequests, Queue is empty unless the window is full or paused. SetMinLimit precedes any other use.
 type Window struct {
@@ -32,8 +35,9 @@ type Window struct {
 	limit                float64
 	inFlight             int
 	isResuming, isPaused bool
-	// usualLatency is of the requests that finish while none is queued.
+	// usualLatency is of the requests that finish while none is queued, or that of the last starvation.
 	usualLatency Median
+	starvation   starvationDetector
 	// queueStartTime is when a request first finished and left others queued, or zero if the last one left none.
 	queueStartTime time.Duration
 	// usualRate is of the cost that finishes while the queue is short.
@@ -65,21 +69,22 @@ func (w *Window) FinishRequest(cost int, startTime, now time.Duration, err error
 	w.inFlight -= cost
 	w.resumeRequests()
 	if w.Queue.IsEmpty() {
-		w.queueStartTime = 0
+		w.queueStartTime, w.starvation = 0, starvationDetector{}
 	} else if w.queueStartTime == 0 {
 		w.queueStartTime = now
 	}
 }
 
 func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
-	allowedDelay, isLasting := burstDelay, w.queueStartTime != 0 && now-w.queueStartTime >= maxBurstDuration
-	if isLasting {
+	allowedDelay := burstDelay
+	if w.queueStartTime != 0 && now-w.queueStartTime >= maxBurstDuration {
 		allowedDelay *= lastingDelayFactor
 	}
-	// A lasting queue behind about the least limit means that the round trip has grown.
-	isStarved := isLasting && w.limit < float64(2*w.minLimit)
+	if !w.Queue.IsEmpty() {
+		w.usualLatency.value = max(w.usualLatency.value, w.starvation.observeRequest(cost, latency, now, w.limit, w.minLimit))
+	}
 	isSampleDue := w.inFlight <= w.minLimit || now >= w.usualLatency.nextSampleTime+loadedSampleDelay
-	if w.usualLatency.value == 0 || isStarved || w.Queue.IsEmpty() && isSampleDue {
+	if w.usualLatency.value == 0 || w.Queue.IsEmpty() && isSampleDue {
 		w.usualLatency.Observe(latency, now)
 	}
 	if w.usualRate.advance(now); w.Queue.totalCost <= shortQueueFactor*w.minLimit {
@@ -88,7 +93,7 @@ func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
 	isBelowUsualRate := w.limit < usualRateFactor*w.usualRate.getRate()*latency.Seconds()
 	// growth is the relative change of the limit in one round trip.
 	headroom := w.usualLatency.value*5/4 + allowedDelay - latency
-	growth := min(max(float64(headroom)/float64(2*allowedDelay), -0.5), 1)
+	growth := min(max(float64(headroom)/float64(2*allowedDelay), -0.5)+additiveGrowth*float64(w.minLimit)/w.limit, 1)
 	switch isUsed := float64(2*w.inFlight) > w.limit; {
 	case isBelowUsualRate && isUsed:
 		growth = 1
