@@ -25,7 +25,8 @@ const additiveGrowth = 0.4
 //
 // The limit grows in each round trip while more than half of it is used and the latency is within burstDelay of the usual one,
 // and otherwise shrinks. So it does not bound throughput, whatever the round trip is. While it carries less than the usual
-// traffic needs, it ignores the latency, which other traffic may raise, and does not shrink. See journal/{send-windows,bursts,window-jitter}.md.
+// traffic needs, it ignores the latency, which other traffic may raise, and does not shrink. A backlog that keeps growing
+// raises the allowed delay. See journal/{send-windows,bursts,window-jitter}.md.
 //
 // Invariant: outside resumeRequests, Queue is empty unless the window is full or paused. SetMinLimit precedes any other use.
 type Window struct {
@@ -42,6 +43,7 @@ type Window struct {
 	queueStartTime time.Duration
 	// usualRate is of the cost that finishes while the queue is short.
 	usualRate peakRate
+	backlog   backlogTrend
 }
 
 // SetMinLimit keeps the requests in flight and the queued ones.
@@ -76,9 +78,12 @@ func (w *Window) FinishRequest(cost int, startTime, now time.Duration, err error
 }
 
 func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
-	allowedDelay := burstDelay
-	if w.queueStartTime != 0 && now-w.queueStartTime >= maxBurstDuration {
-		allowedDelay *= lastingDelayFactor
+	isLasting := w.queueStartTime != 0 && now-w.queueStartTime >= maxBurstDuration
+	isQueueShort := w.Queue.totalCost <= shortQueueFactor*w.minLimit
+	w.backlog.observeBacklog(w.inFlight+w.Queue.totalCost, isQueueShort, isLasting, now)
+	allowedDelay := time.Duration(w.backlog.getDelayFactor() * float64(burstDelay))
+	if isLasting {
+		allowedDelay = max(allowedDelay, lastingDelayFactor*burstDelay)
 	}
 	if !w.Queue.IsEmpty() {
 		w.usualLatency.value = max(w.usualLatency.value, w.starvation.observeRequest(cost, latency, now, w.limit, w.minLimit))
@@ -87,7 +92,7 @@ func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
 	if w.usualLatency.value == 0 || w.Queue.IsEmpty() && isSampleDue {
 		w.usualLatency.Observe(latency, now)
 	}
-	if w.usualRate.advance(now); w.Queue.totalCost <= shortQueueFactor*w.minLimit {
+	if w.usualRate.advance(now); isQueueShort {
 		w.usualRate.cost += cost
 	}
 	isBelowUsualRate := w.limit < usualRateFactor*w.usualRate.getRate()*latency.Seconds()

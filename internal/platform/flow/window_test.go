@@ -135,3 +135,46 @@ func TestWindowFollowsLongerRoundTripBehindLastingQueue(t *testing.T) {
 		t.Errorf("%d requests are queued behind a limit of %.0f, expected at most those of one round trip", queuedCount, window.limit)
 	}
 }
+
+// The load itself raises the latency, as it does on a machine that is short of cores. The member could take 1.4 times the rate.
+func TestWindowServesConstantLoadThatRaisesLatency(t *testing.T) {
+	const commitInterval = commitDuration * 7 / 5
+	for _, loadedLatency := range []time.Duration{4 * time.Millisecond, 6 * time.Millisecond, 10 * time.Millisecond} {
+		m := newBatchingMember()
+		m.submitCommits(1)
+		m.answerBatch()
+		m.baseLatency = loadedLatency
+		maxQueuedCount := 0
+		for start := m.now; m.now < start+20*time.Second; m.answerBatch() {
+			if m.now > start+7*time.Second {
+				maxQueuedCount = max(maxQueuedCount, m.window.Queue.totalCost)
+			}
+			m.submitCommits(int((m.now-start)/commitInterval) - m.sentCount)
+		}
+		if maxQueuedCount > 0 {
+			t.Errorf("up to %d commits were queued after 7 s with a base latency of %v, expected none", maxQueuedCount, loadedLatency)
+		}
+	}
+}
+
+func TestWindowBoundsLatencyOfOverloadAndOfNextBurst(t *testing.T) {
+	const commitInterval = commitDuration / 2
+	m := newBatchingMember()
+	m.submitCommits(1)
+	usualLatency := m.answerBatch()
+	for start := m.now; m.now < start+3*time.Second || m.doneCount < m.sentCount; {
+		m.submitCommits(int(min(m.now-start, 3*time.Second)/commitInterval) - m.sentCount)
+		if latency, limit := m.answerBatch(), 3*usualLatency+maxAllowedFactor*lastingDelayFactor*burstDelay; latency > limit {
+			t.Fatalf("the latency is %v after %v of the overload, expected at most %v", latency, m.now-start, limit)
+		}
+	}
+	for start := m.now; m.now < start+3*time.Second; m.now += time.Millisecond {
+		m.submitCommits(2)
+		m.answerBatch()
+	}
+	for m.submitCommits(40_000); m.doneCount < m.sentCount; {
+		if latency, limit := m.answerBatch(), 3*usualLatency+burstDelay; latency > limit {
+			t.Fatalf("the latency is %v in the burst, expected at most %v", latency, limit)
+		}
+	}
+}
