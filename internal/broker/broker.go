@@ -42,6 +42,8 @@ type Config struct {
 	Role            role.Role
 	// MemberChildCount is the number of brokers that send commits to the leader, and so share its packet rate.
 	MemberChildCount int
+	// SiblingCount is the number of brokers that share the preferred relay, or zero if it is unknown.
+	SiblingCount int
 	// MinCommitWindow scales the least limits of both send windows. Zero selects the default, and a small value exercises their queues.
 	MinCommitWindow int
 	// CacheBytes bounds the entry cache and the node cache together. Zero selects the default.

@@ -37,9 +37,9 @@ const (
 	// Those of 64 relays together are about 15 ms of the leader's output at 200 MB/s, and 5 ms of four followers' output.
 	relayCommitWindow, relayFetchRatio = 32, 8
 	// Those of 16 leaves together are about 2 ms of a member's work. See journal/dense-tail.md.
-	leafCommitWindow, topLeafFetchRatio = 24, 32
-	// Those of a relay's 108 leaves together are about 10 ms of its work.
-	leafFetchRatio = 4
+	leafCommitWindow, leafFetchRatio = 24, 32
+	// The leaves of a relay divide subtreeFetchRatio, which is about 10 ms of its work, down to minFetchRatio.
+	subtreeFetchRatio, minFetchRatio = 432, 4
 )
 
 const (
@@ -56,8 +56,8 @@ func (b *Broker) configureWindows() {
 	minLimit, fetchRatio := leafCommitWindow, leafFetchRatio
 	if b.config.Role.IsRelay() {
 		minLimit, fetchRatio = relayCommitWindow, relayFetchRatio
-	} else if b.config.Role == role.TopLeaf {
-		fetchRatio = topLeafFetchRatio
+	} else if b.config.Role == role.Leaf {
+		fetchRatio = min(max(subtreeFetchRatio/cmp.Or(b.config.SiblingCount, subtreeFetchRatio), minFetchRatio), leafFetchRatio)
 	}
 	minLimit = cmp.Or(b.config.MinCommitWindow, minLimit)
 	commits := &b.backend.commitTable

@@ -19,7 +19,7 @@ func (o *BrokerOptions) BuildBrokerConfig(cluster *config.Cluster, self *config.
 		parents[index].Address = cmp.Or(o.PeerAddresses[parent.Name], parent.Address)
 	}
 	config := o.Broker
-	config.Parents, config.Role = parents, role.Select(self.IsRelay, self.Depth)
+	config.Parents, config.Role, config.SiblingCount = parents, role.Select(self.IsRelay, self.Depth), self.CountSiblings()
 	config.MemberChildCount, config.StoreGeneration = cluster.CountMemberChildren(), cluster.StoreGeneration
 	// Filtering moves work to the parent, which a member has no cores for.
 	config.FilterAnnouncements = config.FilterAnnouncements && self.Depth > 1

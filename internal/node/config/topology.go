@@ -164,5 +164,13 @@ func (c *Cluster) listMemberNames() (names []string) {
 // CountChildren returns the number of brokers whose preferred parent is b.
 func (b *Broker) CountChildren() int { return len(b.children) }
 
+// CountSiblings returns the number of children of b's preferred parent, including b. It is zero at depth 1.
+func (b *Broker) CountSiblings() int {
+	if b.parent == nil {
+		return 0
+	}
+	return b.parent.CountChildren()
+}
+
 // CountMemberChildren returns the number of brokers at depth 1.
 func (c *Cluster) CountMemberChildren() int { return len(c.memberChildren) }
