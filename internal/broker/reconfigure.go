@@ -61,10 +61,11 @@ func (b *Broker) configureWindows() {
 	}
 	minLimit = cmp.Or(b.config.MinCommitWindow, minLimit)
 	commits := &b.backend.commitTable
-	commits.isPaced = b.config.Role == role.TopRelay || b.config.Role == role.TopLeaf
+	isBelowRelay := b.config.Role == role.Leaf || b.config.Role == role.Relay
+	commits.isPaced = !isBelowRelay
 	commits.window.SetMinLimit(minLimit)
 	commits.burstWindow.MinLimitBytes = cmp.Or(b.config.MinCommitWindow*minWindowUnitBytes, minBurstBytes/max(b.config.MemberChildCount, minBurstSenderCount))
-	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), minLimit*fetchRatio)
+	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), minLimit*fetchRatio, isBelowRelay)
 }
 
 // Reconfigure moves the broker to another position in the tree, and keeps its clients and its version.

@@ -64,8 +64,8 @@ func NewReader(entries *Entries, waiters *server.WaiterTable, wideReads *server.
 }
 
 // ConfigureReads keeps the reads in flight and the queued ones. minWindow is the least limit of the send window, in keys.
-func (m *Reader) ConfigureReads(pendingBytes, minWindow int) {
-	m.pendingBytes = pendingBytes
+func (m *Reader) ConfigureReads(pendingBytes, minWindow int, isBelowRelay bool) {
+	m.pendingBytes, m.window.IsNested = pendingBytes, isBelowRelay
 	m.window.SetMinLimit(minWindow)
 }
 

@@ -20,8 +20,8 @@ const burstDelay = 5 * time.Millisecond
 // additiveGrowth of the least limit is added in each round trip. Windows that share a queue thus converge, and none starves beside larger ones.
 const additiveGrowth = 0.4
 
-// Window bounds the cost of the requests that a broker has in flight to a member. A burst then waits in the
-// broker, where other jobs' requests can pass it, and not in the member's socket buffers, where it also delays Raft.
+// Window bounds the cost of the requests that a broker has in flight to its parent. A burst then waits in the
+// broker, where other jobs' requests can pass it, and not in the parent's socket buffers, where it also delays Raft.
 //
 // The limit grows in each round trip while more than half of it is used and the latency is within burstDelay of the usual one,
 // and otherwise shrinks. So it does not bound throughput, whatever the round trip is. While it carries less than the usual
@@ -31,6 +31,8 @@ const additiveGrowth = 0.4
 // Invariant: outside resumeRequests, Queue is empty unless the window is full or paused. SetMinLimit precedes any other use.
 type Window struct {
 	Queue FairQueue[func()]
+	// IsNested is set if the parent has a window too. A burst also waits there, so only a lasting queue shows starvation.
+	IsNested bool
 
 	minLimit             int
 	limit                float64
@@ -85,7 +87,7 @@ func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
 	if isLasting {
 		allowedDelay = max(allowedDelay, lastingDelayFactor*burstDelay)
 	}
-	if !w.Queue.IsEmpty() {
+	if !w.Queue.IsEmpty() && (isLasting || !w.IsNested) {
 		w.usualLatency.value = max(w.usualLatency.value, w.starvation.observeRequest(cost, latency, now, w.limit, w.minLimit))
 	}
 	isSampleDue := w.inFlight <= w.minLimit || now >= w.usualLatency.nextSampleTime+loadedSampleDelay
