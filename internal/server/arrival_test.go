@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +18,9 @@ type barrierHost struct {
 	client      event.Handler
 	codec       wire.Codec
 	frame       []byte
+	// resumptions lists those of the lookups, which get resumedOutcome.
+	resumptions    []wire.Resumption
+	resumedOutcome wire.BarrierOutcome
 }
 
 func newBarrierHost(readClock func() time.Duration) *barrierHost {
@@ -29,8 +33,11 @@ func newBarrierHost(readClock func() time.Duration) *barrierHost {
 
 func (h *barrierHost) Defer(task func()) { h.tasks = append(h.tasks, task) }
 
-func (*barrierHost) ReadIndex(_ *wire.ReadIndex, done func(*wire.ReadIndexReply, error)) {
-	done(&wire.ReadIndexReply{}, nil)
+func (h *barrierHost) ReadIndex(message *wire.ReadIndex, done func(*wire.ReadIndexReply, error)) {
+	if message.Resumption.Kind != 0 {
+		h.resumptions = append(h.resumptions, message.Resumption)
+	}
+	done(&wire.ReadIndexReply{Outcome: h.resumedOutcome}, nil)
 }
 
 func (*barrierHost) Commit(_ *wire.Commit, done func(*wire.CommitReply, error)) func() {
@@ -73,6 +80,21 @@ func TestWaitingRankIsChargedLittle(t *testing.T) {
 	h.finishRound(&wire.ArriveReply{Outcome: wire.BarrierReleased}, nil)
 	if pendingBytes := h.server.memory.pendingBytes; pendingBytes != 0 || len(h.server.fences.groups) != 0 {
 		t.Errorf("%d bytes and %d groups remain after the release, expected none", pendingBytes, len(h.server.fences.groups))
+	}
+}
+
+func TestRetriedFencesShareALookupUnlessARoundHasEnded(t *testing.T) {
+	shared := wire.Resumption{Kind: wire.ResumeSince, Round: 5}
+	calls := []wire.Resumption{{Kind: wire.ResumeSince, Round: 7, Ticket: 1}, {Kind: wire.ResumeSince, Round: 5, Rank: 1, Ticket: 2}, {Kind: wire.ResumeSince, Round: 9, Rank: 2, Ticket: 3}}
+	for outcome, expected := range map[wire.BarrierOutcome][]wire.Resumption{0: {shared}, wire.BarrierReleased: append([]wire.Resumption{shared}, calls...)} {
+		h := newBarrierHost(func() time.Duration { return 1 })
+		h.resumedOutcome = outcome
+		h.runRound(uint32(len(calls)), func(rank uint32) {
+			h.sendRequest(rank, &wire.ReadIndex{Timeout: time.Second, Barrier: "b", Resumption: calls[rank]})
+		})
+		if !slices.Equal(h.resumptions, expected) {
+			t.Errorf("with outcome %d the backend got %+v, expected %+v", outcome, h.resumptions, expected)
+		}
 	}
 }
 

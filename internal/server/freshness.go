@@ -29,6 +29,8 @@ type confirmer struct {
 	confirm       func(*wire.ReadIndex, func(*wire.ReadIndexReply, error))
 	confirmations merger[readIndexKey, wire.ReadIndexReply]
 	resumptions   merger[resumptionKey, wire.ReadIndexReply]
+	// sinceResumptions asks, by barrier, whether a round has ended after the lowest version of some wire.ResumeSince.
+	sinceResumptions merger[string, wire.ReadIndexReply]
 	// lastConfirmed serves ModeMaxStaleness.
 	lastConfirmed confirmedVersion
 }
@@ -37,6 +39,9 @@ func newConfirmer(loop event.Loop, head *Head, confirm func(*wire.ReadIndex, fun
 	c := &confirmer{loop: loop, head: head, confirm: confirm}
 	c.confirmations.init(loop, 0, c.forwardReadIndex)
 	c.resumptions.init(loop, 0, c.forwardResumption)
+	c.sinceResumptions.init(loop, 0, func(barrier string, group *mergedGroup[wire.ReadIndexReply]) {
+		c.forwardResumption(resumptionKey{barrier, wire.Resumption{Kind: wire.ResumeSince, Round: group.sinceVersion}}, group)
+	})
 	return c
 }
 
@@ -45,6 +50,7 @@ func (c *confirmer) reset() {
 	c.lastConfirmed = confirmedVersion{}
 	c.confirmations.discard()
 	c.resumptions.discard()
+	c.sinceResumptions.discard()
 }
 
 // resolveFreshness sets the request's minimum version and then calls resume.
@@ -106,18 +112,22 @@ func (c *confirmer) serveReadIndex(r *Request, message *wire.ReadIndex, arrivalS
 		return
 	}
 	key, answer := resumptionKey{message.Barrier, call}, arrivalSets.forwardRoundReply(r)
-	if call.Kind != wire.ResumeRound || r.connection.isBroker() {
+	if call.Kind != wire.ResumeRound && call.Kind != wire.ResumeSince || r.connection.isBroker() {
 		c.resumptions.join(key, r.deadline, answer)
 		return
 	}
-	sharedKey := resumptionKey{message.Barrier, wire.Resumption{Kind: wire.ResumeRound, Round: call.Round}}
-	c.resumptions.join(sharedKey, r.deadline, func(reply *wire.ReadIndexReply, err error) {
+	finishSharedCall := func(reply *wire.ReadIndexReply, err error) {
 		if err != nil || reply.Outcome == 0 || r.isFinished {
 			answer(reply, err)
 		} else {
 			c.resumptions.join(key, r.deadline, answer)
 		}
-	})
+	}
+	if call.Kind == wire.ResumeRound {
+		c.resumptions.join(resumptionKey{message.Barrier, wire.Resumption{Kind: wire.ResumeRound, Round: call.Round}}, r.deadline, finishSharedCall)
+	} else if group := c.sinceResumptions.join(message.Barrier, r.deadline, finishSharedCall); len(group.callbacks) == 1 || call.Round < group.sinceVersion {
+		group.sinceVersion = call.Round
+	}
 }
 
 func (c *confirmer) forwardResumption(key resumptionKey, group *mergedGroup[wire.ReadIndexReply]) {

@@ -13,6 +13,8 @@ type mergedGroup[Reply any] struct {
 	callbacks []func(*Reply, error)
 	// deadline is the latest of the requests' deadlines.
 	deadline time.Duration
+	// sinceVersion is for confirmer.sinceResumptions.
+	sinceVersion uint64
 	// These are for arrivals.
 	arrivalSets []wire.ArrivalSet
 	callerCount int
