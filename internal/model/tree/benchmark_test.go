@@ -181,3 +181,22 @@ func BenchmarkMergeRuns(b *testing.B) {
 	}
 	reportTimePerKey(b, keyCount)
 }
+
+// BenchmarkJobStart inserts the addresses of 500,000 ranks in random order, in batches of the size that a fence causes.
+func BenchmarkJobStart(b *testing.B) {
+	const rankCount, batchKeyCount = 500_000, 1500
+	keys, value := make([]string, rankCount), make([]byte, 256)
+	for index, rank := range rand.New(rand.NewPCG(1, 1)).Perm(rankCount) {
+		keys[index] = fmt.Sprintf("bench/exchange/0/1/%d/address", rank)
+	}
+	for b.Loop() {
+		editor := New(1).Edit()
+		for index, key := range keys {
+			if editor.Put(key, value, uint64(index+1)); index%batchKeyCount == 0 {
+				editor.Finish()
+			}
+		}
+		editor.Finish()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rankCount), "ns/key")
+}
