@@ -80,12 +80,20 @@ func (p faultyPipeline) StartCommit(ctx context.Context, writer target.Session, 
 }
 
 func (p faultyPipeline) StartBarrier(ctx context.Context, participant target.Session, name string, rank, size int, done func(uint64, error)) {
-	p.Pipeline.StartBarrier(ctx, participant.(faultySession).Session, name, rank, size, func(version uint64, err error) {
+	p.Pipeline.StartBarrier(ctx, participant.(faultySession).Session, name, rank, size, p.alterRelease(done))
+}
+
+func (p faultyPipeline) StartFence(ctx context.Context, participant target.Session, name string, rank, size int, operations []kv.Operation, done func(uint64, error)) {
+	p.Pipeline.StartFence(ctx, participant.(faultySession).Session, name, rank, size, operations, p.alterRelease(done))
+}
+
+func (p faultyPipeline) alterRelease(done func(uint64, error)) func(uint64, error) {
+	return func(version uint64, err error) {
 		if err == nil && p.alterBarrier != nil {
 			version = p.alterBarrier(version)
 		}
 		done(version, err)
-	})
+	}
 }
 
 func (p faultyPipeline) StartRead(ctx context.Context, reader target.Session, keys []string, handedVersion uint64, done func([]kv.Entry, error)) {

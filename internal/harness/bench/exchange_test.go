@@ -25,9 +25,11 @@ var rankFaults = map[string]struct {
 	arguments, expected string
 	fault               fault
 }{
-	"early release":       {"--workload=exchange", "before a participant's write", releaseEarly},
-	"early fence":         {"--workload=exchange --exchange-mode=fence", "before a participant's write", releaseEarly},
-	"unordered allgather": {"--workload=exchange --exchange-mode=allgather", "address of rank 0", fault{alterGather: slices.Reverse[[][]byte]}},
+	"early release":           {"--workload=exchange", "before a participant's write", releaseEarly},
+	"early fence":             {"--workload=exchange --exchange-mode=fence", "before a participant's write", releaseEarly},
+	"early pipelined release": {"--workload=exchange --connections=1", "before a participant's write", releaseEarly},
+	"early pipelined fence":   {"--workload=exchange --exchange-mode=fence --connections=1", "before a participant's write", releaseEarly},
+	"unordered allgather":     {"--workload=exchange --exchange-mode=allgather", "address of rank 0", fault{alterGather: slices.Reverse[[][]byte]}},
 	"corrupt listing": {
 		"--workload=exchange --exchange-reads=all", "never written", fault{alterEntry: func(entry *kv.Entry) { entry.Value[10]++ }},
 	},
@@ -54,9 +56,11 @@ func TestLargeJobRunsInEachMode(t *testing.T) {
 	for _, arguments := range []string{
 		"--workload=exchange --exchange-mode=put",
 		"--workload=exchange --exchange-mode=fence --connections=2",
+		"--workload=exchange --exchange-mode=fence",
 		"--workload=exchange --exchange-mode=allgather --allgather-callers=3",
 		"--workload=exchange --exchange-reads=all --rank-processes=0",
 		"--workload=restart-job",
+		"--workload=restart-job --connections=2",
 	} {
 		t.Run(arguments, func(t *testing.T) {
 			summary := runCorrectly(t, slices.Concat(common, strings.Fields(arguments))...)

@@ -42,10 +42,15 @@ func newRankPool(g *generator, rankCount int) *rankPool {
 	return pool
 }
 
-// reserveRankBuffers grows the buffers for a rank's write and for its read of peers.
-func (r *request) reserveRankBuffers() {
+// reserveWriteBuffers grows the buffers for a rank's write.
+func (r *request) reserveWriteBuffers() {
 	r.keys = append(r.keys, newAttempt(0).Key(keyspace.RankLimit-1, keyspace.SlotAddress))
 	r.buildPuts(keyspace.LoadWriteID)
+}
+
+// reserveRankBuffers also grows those for its read of peers.
+func (r *request) reserveRankBuffers() {
+	r.reserveWriteBuffers()
 	r.keys = slices.Repeat(r.keys, exchangePeerCount)
 	r.buildNames()
 }

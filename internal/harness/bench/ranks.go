@@ -77,19 +77,24 @@ func sortRanksByKey(size int) []int {
 	return ranks
 }
 
+// begin completes the exchange for callerCount callers of g, and returns their empty outcome.
+func (e *exchange) begin(g *generator, callerCount int) (outcome exchangeOutcome) {
+	e.barrierName = e.job.Prefix() + exchangeBarrierName
+	switch e.Mode {
+	case modeFence:
+		// A fence does not return the version of its writes.
+		e.fenceWrite = g.newWriteID()
+		g.ledger.AddUnknownWrite(e.fenceWrite)
+	case modePut:
+		outcome.Written, outcome.Released = make([]uint64, callerCount), make([]uint64, callerCount)
+	default:
+	}
+	return outcome
+}
+
 // runCallers starts all callers at once, each on its element of sessions. The times run from r.scheduled.
 func (e exchange) runCallers(r *request, sessions []*session) exchangeOutcome {
-	e.barrierName = e.job.Prefix() + exchangeBarrierName
-	if e.Mode == modeFence {
-		// A fence does not return the version of its writes.
-		e.fenceWrite = r.generator.newWriteID()
-		r.generator.ledger.AddUnknownWrite(e.fenceWrite)
-	}
-	var outcome exchangeOutcome
-	if e.Mode == modePut {
-		outcome.Written, outcome.Released = make([]uint64, len(sessions)), make([]uint64, len(sessions))
-	}
-	times := make([]report.Exchange, len(sessions))
+	outcome, times := e.begin(r.generator, len(sessions)), make([]report.Exchange, len(sessions))
 	outcome.Times.HasFailed = !e.pool.runBurst(r, len(sessions), func(child *request, index int) bool {
 		caller, participant, own := e.Callers[index], sessions[index], &times[index]
 		own.Started = time.Since(r.scheduled)
@@ -98,7 +103,7 @@ func (e exchange) runCallers(r *request, sessions []*session) exchangeOutcome {
 			return e.gatherAddresses(child, participant, caller)
 		}
 		var version uint64
-		child.keys = append(child.keys, e.job.Key(caller.Index, keyspace.SlotAddress))
+		e.setAddressKeys(child, caller.Index)
 		if e.Mode == modeFence {
 			child.beginCall(call{session: participant, isWrite: true})
 			version = child.finishBarrier(participant.Fence(child.ctx, e.barrierName, caller.Index, e.Size, child.buildPuts(e.fenceWrite)))
@@ -117,22 +122,14 @@ func (e exchange) runCallers(r *request, sessions []*session) exchangeOutcome {
 	return outcome
 }
 
-// readAddresses makes the reads of a rank that the barrier released at releasedVersion.
-func (e exchange) readAddresses(r *request, reader *session, caller exchangeCaller, releasedVersion uint64) bool {
-	setKeys := func(ranks []int) {
-		r.keys = r.keys[:0]
-		for _, rank := range ranks {
-			r.keys = append(r.keys, e.job.Key(rank, keyspace.SlotAddress))
-		}
+func (e exchange) setAddressKeys(r *request, ranks ...int) {
+	r.keys = r.keys[:0]
+	for _, rank := range ranks {
+		r.keys = append(r.keys, e.job.Key(rank, keyspace.SlotAddress))
 	}
-	read := call{session: reader, expected: expectPresent, maxModifiedVersion: releasedVersion}
-	if e.ReadsAll {
-		if !caller.IsNodeLeader {
-			return true
-		}
-		setKeys(e.listedRanks)
-		return r.runListing(read, e.job.Prefix())
-	}
+}
+
+func (e exchange) setPeerKeys(r *request) {
 	var peers [exchangePeerCount]int
 	for index := range peers {
 		// A job that has no more ranks than that reads each of them once.
@@ -140,11 +137,29 @@ func (e exchange) readAddresses(r *request, reader *session, caller exchangeCall
 			peers[index] = r.random.IntN(e.Size)
 		}
 	}
-	setKeys(peers[:min(len(peers), e.Size)])
+	e.setAddressKeys(r, peers[:min(len(peers), e.Size)]...)
+}
+
+// newAddressRead describes a read of a rank that the barrier released at releasedVersion.
+func newAddressRead(reader *session, releasedVersion uint64) call {
+	return call{session: reader, expected: expectPresent, maxModifiedVersion: releasedVersion}
+}
+
+// readAddresses makes the reads of a rank that the barrier released at releasedVersion.
+func (e exchange) readAddresses(r *request, reader *session, caller exchangeCaller, releasedVersion uint64) bool {
+	read := newAddressRead(reader, releasedVersion)
+	if e.ReadsAll {
+		if !caller.IsNodeLeader {
+			return true
+		}
+		e.setAddressKeys(r, e.listedRanks...)
+		return r.runListing(read, e.job.Prefix())
+	}
+	e.setPeerKeys(r)
 	hasSucceeded := r.runRead(read)
 	if caller.IsNodeLeader {
 		for ranks := range slices.Chunk(e.LeaderRanks, kv.MaxReadKeys) {
-			setKeys(ranks)
+			e.setAddressKeys(r, ranks...)
 			hasSucceeded = hasSucceeded && r.runRead(read)
 		}
 	}

@@ -65,7 +65,9 @@ type RankServer struct {
 	plan        exchangePlan
 	listedRanks []int
 	// sessions is parallel to plan.Callers.
-	sessions      []*session
+	sessions []*session
+	// The callers run on pipeline, or on pool if that is nil.
+	pipeline      *rankPipeline
 	pool          *rankPool
 	exchangeCount int
 	// stepWaiters has the calls of StartStep, which cancelStep ends. Their errors are expected while isKilling is set.
@@ -97,7 +99,11 @@ func serveRanks(ctx context.Context, open target.Opener, errorOutput io.Writer, 
 	if ranks.generator == nil {
 		return nil
 	}
-	defer ranks.pool.close()
+	if ranks.pipeline != nil {
+		defer ranks.pipeline.pipeline.Close()
+	} else if ranks.pool != nil {
+		defer ranks.pool.close()
+	}
 	return ranks.killRanks()
 }
 
@@ -116,7 +122,15 @@ func (s *RankServer) Connect(setup *RankSetup, _ *struct{}) error {
 	if s.plan.ReadsAll {
 		s.listedRanks = sortRanksByKey(s.plan.Size)
 	}
-	s.pool = newRankPool(g, len(s.plan.Callers))
+	if g.usesPipelines() && s.plan.Mode != modeAllgather {
+		drivers, err := g.openDrivers(s.ctx, 1)
+		if err != nil {
+			return err
+		}
+		s.pipeline = newRankPipeline(drivers[0], len(s.plan.Callers))
+	} else {
+		s.pool = newRankPool(g, len(s.plan.Callers))
+	}
 	if len(setup.Endpoints) > 0 {
 		context.AfterFunc(s.ctx, prepareHeap(float64(readsPerRank*len(s.plan.Callers))))
 	}
@@ -140,6 +154,9 @@ func (s *RankServer) connectCallers() (err error) {
 		}
 	}
 	s.sessions, err = s.generator.connectSessions(s.ctx, endpointIndexes, len(s.plan.Callers))
+	if err == nil && s.pipeline != nil {
+		err = s.pipeline.openLinks(s.sessions[:len(s.generator.connections)])
+	}
 	return err
 }
 
@@ -185,7 +202,12 @@ func (s *RankServer) Exchange(arguments ExchangeRequest, reply *ExchangeReply) e
 	defer cancel()
 	r := g.newRequest(ctx, start, g.random.Uint64()+g.writeSequence.Load())
 	defer r.release()
-	reply.Outcome = exchange{exchangePlan: &s.plan, job: arguments.Job, listedRanks: s.listedRanks, pool: s.pool}.runCallers(r, s.sessions)
+	attempt := exchange{exchangePlan: &s.plan, job: arguments.Job, listedRanks: s.listedRanks, pool: s.pool}
+	if s.pipeline != nil {
+		reply.Outcome = s.pipeline.runCallers(attempt, r, s.sessions, len(g.connections))
+	} else {
+		reply.Outcome = attempt.runCallers(r, s.sessions)
+	}
 	reply.Elapsed = time.Since(start)
 	return nil
 }

@@ -37,3 +37,7 @@ func (p pipeline) StartRead(ctx context.Context, reader target.Session, keys []s
 func (p pipeline) StartBarrier(ctx context.Context, participant target.Session, name string, rank, size int, done func(uint64, error)) {
 	p.Barrier(ctx, participant.(session).inner, name, rank, size, func(token client.Token, err error) { done(token.Version, err) })
 }
+
+func (p pipeline) StartFence(ctx context.Context, participant target.Session, name string, rank, size int, operations []kv.Operation, done func(uint64, error)) {
+	p.Fence(ctx, participant.(session).inner, name, rank, size, operations, func(token client.Token, err error) { done(token.Version, err) })
+}

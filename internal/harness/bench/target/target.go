@@ -92,6 +92,7 @@ type Pipeline interface {
 	StartCommit(ctx context.Context, writer Session, operations []kv.Operation, done func(version uint64, err error))
 	StartRead(ctx context.Context, reader Session, keys []string, handedVersion uint64, done func([]kv.Entry, error))
 	StartBarrier(ctx context.Context, participant Session, name string, rank, size int, done func(version uint64, err error))
+	StartFence(ctx context.Context, participant Session, name string, rank, size int, operations []kv.Operation, done func(version uint64, err error))
 	// PrefetchSession is a hint that the session will soon start a call.
 	PrefetchSession(caller Session)
 	// Len returns the number of calls in flight.
