@@ -13,8 +13,12 @@ import (
 	"holloway.example/rootcast/internal/platform/rawio"
 )
 
-// sweepInterval is how often a Pipeline looks for ended contexts, overdue replies and closed clients.
-const sweepInterval = 20 * time.Millisecond
+const (
+	// sweepInterval is how often a Pipeline looks for ended contexts, overdue replies and closed clients.
+	sweepInterval = 20 * time.Millisecond
+	// sweepIntervalPerCall lengthens that interval for many calls in flight, each of which costs a sweep a cache miss.
+	sweepIntervalPerCall, maxSweepInterval = 10 * time.Microsecond, 250 * time.Millisecond
+)
 
 // Pipeline keeps many calls in flight from one goroutine, for sessions of any
 // clients. It is not safe for concurrent use. Each call has the guarantees, retries
@@ -67,7 +71,7 @@ func (p *Pipeline) Len() int { return p.inFlightCount }
 // to a millisecond. It may return early without having run a callback, so call it in a loop.
 func (p *Pipeline) Poll(maxWait time.Duration) {
 	if now := time.Now(); now.After(p.nextSweep) {
-		p.nextSweep = now.Add(sweepInterval)
+		p.nextSweep = now.Add(min(max(time.Duration(p.inFlightCount)*sweepIntervalPerCall, sweepInterval), maxSweepInterval))
 		defer p.sweepLinks(now) // after input, so that a reply that has arrived is not overdue
 	}
 	p.pollSet = append(p.pollSet[:0], unix.PollFd{Fd: int32(p.wakeupDescriptor), Events: unix.POLLIN})

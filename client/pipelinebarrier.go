@@ -8,6 +8,9 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 )
 
+// maxPipelinedWait bounds the time for which an arrival holds its link's later calls in link.pending. A fence waits as long.
+const maxPipelinedWait = wire.MaxFenceTimeout * 2 / 5
+
 // pipelinedBarrier sends the first attempt of each phase on a link.
 type pipelinedBarrier struct {
 	*clientcore.Barrier
@@ -41,8 +44,11 @@ func (p *Pipeline) sendBarrierRequest(call *pipelinedCall) {
 	p.queueCall(link, call, barrier.PrepareAttempt(call.ctx, now, timeout), now)
 	if barrier.Phase == clientcore.PhaseArrival {
 		barrier.link, barrier.connection, barrier.arrivalID = link, link.connection, link.getLastID()
-		// A longer wait arrives again as a blocking call, which notices a paused broker and reads the missing ranks.
-		call.overdueTime = now.Add(timeout)
+		// A longer wait arrives again as a blocking call, which reads the missing ranks before its deadline.
+		call.overdueTime = now.Add(maxPipelinedWait)
+		if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline {
+			call.overdueTime = now.Add(min(deadline.Sub(now)/5*2, maxPipelinedWait))
+		}
 	}
 }
 
