@@ -2,6 +2,7 @@ package broker_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -204,6 +205,32 @@ func TestResumedRelayForwardsNoArrivalOfDeadLeaf(t *testing.T) {
 		leaf.SetPaused(isLeafDead)
 		if w.Run(5 * time.Second); (len(member.arrivals) == 0) != isLeafDead {
 			t.Errorf("the member got %d arrivals; the leaf is dead: %t", len(member.arrivals), isLeafDead)
+		}
+	}
+}
+
+func TestExpiredFenceIsReplacedWithoutAWithdrawal(t *testing.T) {
+	const size = 1_000_000
+	for _, arrivesAgain := range []bool{true, false} {
+		w := newTestWorld(t)
+		member := w.startMember("member", 1)
+		member.onArrival = func(*wire.ArrivalSets, func(*wire.ArriveReply, error)) {}
+		w.startBroker("leaf", broker.Config{}, "member")
+		c, put := w.connect("leaf"), makeKeyCommit(0, "address")
+		put.Timeout = wire.MaxFenceTimeout
+		id := c.send(&wire.Fence{Commit: *put, Name: "b", Size: size, Ticket: 1})
+		w.Run(time.Second)
+		w.answerCommit(member, &wire.CommitReply{Version: 1, Results: wire.MergedResult{}.Pack()}, nil)
+		if !w.RunUntil(wire.MaxFenceTimeout, func() bool { return c.frames[id] != nil }) {
+			t.Fatal("the fence did not expire")
+		}
+		if arrivesAgain {
+			c.send(&wire.Arrive{Timeout: time.Hour, Name: "b", Size: size, Ranks: []uint32{0}, Ticket: 1})
+		}
+		w.Run(time.Second)
+		isWithdrawn := slices.ContainsFunc(member.arrivals, func(call *wire.ArrivalSets) bool { return len(call.ArrivalSets[0].Callers) == 0 })
+		if isWithdrawn == arrivesAgain {
+			t.Errorf("the rank was withdrawn: %t; it arrived again: %t", isWithdrawn, arrivesAgain)
 		}
 	}
 }

@@ -65,6 +65,8 @@ type arrivalSet struct {
 	// sentCount is the number of arrivals that the next call omits, unless needsRenewal is set.
 	sentCount                            int
 	isScheduled, needsRenewal, isRemoved bool
+	// isPostponed is set while the scheduled call waits for the clients of expired fences. No call waits twice.
+	isPostponed bool
 	// isProvisional is set if any arrival was. isChallenged is set until the next call.
 	isProvisional, isChallenged bool
 	// These bound the deadlines of arrivals.
@@ -224,9 +226,26 @@ func (h *arrivalSet) prepareRenewal(now time.Duration) {
 	h.lastRenewalCall, h.nextRenewalTime = h.lastCall, now+arrivalSetRenewalInterval
 }
 
+// expireFences answers the fences whose deadline has passed, and reports whether there were any.
+func (h *arrivalSet) expireFences(now time.Duration) (hasExpired bool) {
+	for _, waiting := range h.arrivals {
+		if waiting.fenceVersion != 0 && !waiting.isFinished() && !waiting.enforceDeadline(now) {
+			hasExpired = true
+		}
+	}
+	return hasExpired
+}
+
 func (h *arrivalSet) sendCall() {
+	now := h.table.loop.Now()
+	if h.isPostponed = h.needsRenewal && !h.isPostponed && h.expireFences(now); h.isPostponed {
+		// Their clients arrive again at once. One call then replaces the fences, and changes no caller in the store.
+		h.nextCallTime = now + h.computeCallInterval(now)
+		h.scheduleCall()
+		return
+	}
 	h.lastCall++
-	now, call := h.table.loop.Now(), h.lastCall
+	call := h.lastCall
 	if h.needsRenewal {
 		h.prepareRenewal(now)
 	}
