@@ -40,7 +40,7 @@ func (l *raftLog) openDirectFile() {
 	l.direct = directFile{wasTried: true, isOpen: err == nil, descriptor: descriptor}
 }
 
-// evictPages drops the clean pages of file from the page cache. The kernel refuses an asynchronous write over a cached page.
+// evictPages drops the clean pages of file from the page cache. A direct write would have to do that.
 func evictPages(file vfs.File) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // Advice may be refused.

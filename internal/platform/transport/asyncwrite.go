@@ -3,6 +3,7 @@ package transport
 import (
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -10,83 +11,96 @@ import (
 	"holloway.example/rootcast/internal/platform/event"
 )
 
-// The ABI of linux/aio_abi.h on a little-endian machine, which package unix lacks.
+// The values of asyncWriter.result.
 const (
-	aioCommandWrite = 1
-	aioFlagEventFD  = 1
+	writePending uint32 = iota
+	writeDurable
+	writeFailed
 )
 
-type aioRequest struct {
-	_                   [3]uint32 // aio_data and aio_key
-	writeFlags          uint32
-	command, _          uint16
-	descriptor          uint32
-	address, byteCount  uint64
-	offset, _           int64
-	flags, completionFD uint32
-}
-
-type aioCompletion struct {
-	_         [2]uint64
-	result, _ int64
-}
-
-// asyncWriter has at most one write in flight, with Linux's native asynchronous I/O. Its completion wakes the loop.
-// The worker's goroutine repeats a write that is refused, fails or is short, and so finds the error to report.
+// asyncWriter has at most one write in flight, on a thread of its own. Its completion wakes the loop.
+// The worker's goroutine repeats a write that fails or is short, and so finds the error to report.
+//
+// The thread never needs a P, so neither a tree build nor a collection delays it. Linux's native
+// asynchronous I/O would keep the sockets of a killed process open for 0.1 s. See journal/log-write-thread.md.
 type asyncWriter struct {
-	// context is zero if the system has refused one.
-	context uintptr
-	setup   sync.Once
-	// isWriting passes the remaining fields from the loop's goroutine to the running batch, and back.
+	setup  sync.Once
+	thread sync.WaitGroup
+	// requestFD is a blocking eventfd, and completionFD the loop's. They are valid if hasThread.
+	requestFD, completionFD int
+	hasThread               bool
+	// isWriting passes task and write from the loop's goroutine to the running batch, and back.
 	isWriting atomic.Bool
 	task      inlineTask
-	data      []byte
-	request   aioRequest
-	requests  [1]*aioRequest
+	// The thread reads write after each event of requestFD, and exits if it has no data. It then sets result.
+	write  event.DirectWrite
+	result uint32
+}
+
+//go:linkname enterSyscall runtime.entersyscall
+func enterSyscall()
+
+//go:linkname exitSyscall runtime.exitsyscall
+func exitSyscall()
+
+// serveWrites is one system call to the runtime, so it must neither grow its stack, allocate, nor write a pointer.
+//
+//go:nosplit
+//go:norace
+//go:nocheckptr
+func (a *asyncWriter) serveWrites() {
+	var counter uint64
+	enterSyscall()
+	for {
+		_, _, errno := syscall.RawSyscall6(unix.SYS_READ, uintptr(a.requestFD), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter), 0, 0, 0)
+		if errno != 0 {
+			continue // EINTR
+		} else if len(a.write.Data) == 0 {
+			break
+		}
+		data, result := a.write.Data, writeFailed
+		byteCount, _, errno := syscall.RawSyscall6(unix.SYS_PWRITE64,
+			uintptr(a.write.Descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), uintptr(a.write.Offset), 0, 0)
+		if errno == 0 && int(byteCount) == len(data) {
+			result = writeDurable
+		}
+		a.result = result
+		_, _, _ = syscall.RawSyscall6(unix.SYS_WRITE, uintptr(a.completionFD), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter), 0, 0, 0)
+	}
+	exitSyscall()
 }
 
 // submitWrite reports whether finishWrite will end task. It runs on the loop's goroutine, between batches.
 func (a *asyncWriter) submitWrite(task inlineTask, write event.DirectWrite, p *poller) bool {
-	a.setup.Do(func() { _, _, _ = unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&a.context)), 0) })
-	if a.context == 0 || a.isWriting.Load() {
+	a.setup.Do(func() {
+		descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+		if a.requestFD, a.completionFD, a.hasThread = descriptor, p.wakeupFD, err == nil; a.hasThread {
+			a.thread.Go(a.serveWrites)
+		}
+	})
+	if !a.hasThread || a.isWriting.Load() {
 		return false
 	}
-	a.task, a.data, a.requests[0] = task, write.Data, &a.request
-	a.request = aioRequest{
-		writeFlags: unix.RWF_NOWAIT, command: aioCommandWrite, descriptor: uint32(write.Descriptor),
-		address: uint64(uintptr(unsafe.Pointer(&write.Data[0]))), byteCount: uint64(len(write.Data)), offset: write.Offset,
-		flags: aioFlagEventFD, completionFD: uint32(p.wakeupFD),
-	}
+	a.task, a.write = task, write
+	atomic.StoreUint32(&a.result, writePending)
 	a.isWriting.Store(true)
-	// The call is not raw, because ext4 may wait for its journal in spite of RWF_NOWAIT.
-	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, a.context, 1, uintptr(unsafe.Pointer(&a.requests)))
-	if errno != 0 {
-		a.isWriting.Store(false)
-	}
-	return errno == 0
+	signalEventFD(a.requestFD)
+	return true
 }
 
-// finishWrite ends the task of a write that has completed. A nil timeout waits for that.
-func (a *asyncWriter) finishWrite(timeout *unix.Timespec) {
+// finishWrite ends the task of a write that has completed.
+func (a *asyncWriter) finishWrite() {
 	if !a.isWriting.Load() {
 		return
 	}
-	var completion aioCompletion
-	var count uintptr
-	var errno unix.Errno
-	if timeout != nil {
-		count, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, a.context, 0, 1, uintptr(unsafe.Pointer(&completion)), uintptr(unsafe.Pointer(timeout)), 0)
-	} else {
-		count, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, a.context, 1, 1, uintptr(unsafe.Pointer(&completion)), 0, 0)
-	}
-	if errno == unix.EINTR || errno == 0 && count == 0 {
+	result := atomic.LoadUint32(&a.result)
+	if result == writePending {
 		return
 	}
-	requireSuccess("io_getevents", errno)
-	task, isDurable := a.task, completion.result == int64(len(a.data))
-	a.task, a.data = inlineTask{}, nil
+	task := a.task
+	a.task, a.write = inlineTask{}, event.DirectWrite{}
 	a.isWriting.Store(false)
-	if isDurable {
+	if result == writeDurable {
 		task.write.FinishWrite(true)
 		task.worker.finishInline(task.workerTask)
 	} else {
@@ -94,11 +108,15 @@ func (a *asyncWriter) finishWrite(timeout *unix.Timespec) {
 	}
 }
 
-func (a *asyncWriter) close() {
-	for a.isWriting.Load() {
-		a.finishWrite(nil)
+// close finishes the write in flight, and ends the thread. It follows the last batch of p.
+func (a *asyncWriter) close(p *poller) {
+	for a.finishWrite(); a.isWriting.Load(); a.finishWrite() {
+		p.awaitEvents(maxBlockDuration)
+		p.pollEvents()
 	}
-	if a.context != 0 {
-		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, a.context, 0, 0)
+	if a.hasThread {
+		signalEventFD(a.requestFD)
+		a.thread.Wait()
+		_ = unix.Close(a.requestFD)
 	}
 }

@@ -132,5 +132,5 @@ func (r *inlineRunner) isRunningTask(startCount uint64) bool {
 func (r *inlineRunner) close() {
 	r.watchdog.Stop()
 	r.takeovers.Wait()
-	r.writes.close()
+	r.writes.close(r.loop.poller)
 }

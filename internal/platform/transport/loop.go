@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"holloway.example/rootcast/internal/platform/budget"
@@ -219,7 +218,7 @@ func (l *Loop) runBatch() bool {
 			l.connsByFD[ready.Fd].recordReadiness(ready.Events)
 		}
 	}
-	l.inline.writes.finishWrite(new(unix.Timespec))
+	l.inline.writes.finishWrite()
 	l.runPosted()
 	l.readable.drain((*conn).readInput)
 	l.timers.runExpired(l.runTurn)                     // after input, so that a paused process sees replies before their timeouts

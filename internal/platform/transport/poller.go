@@ -61,9 +61,11 @@ func (p *poller) pollEvents() []unix.EpollEvent {
 }
 
 // wake causes another call of handleEvents. It is safe for concurrent use until close.
-func (p *poller) wake() {
+func (p *poller) wake() { signalEventFD(p.wakeupFD) }
+
+func signalEventFD(descriptor int) {
 	increment := uint64(1)
-	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(p.wakeupFD), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 	requireSuccess("write to eventfd", errno)
 }
 
