@@ -54,7 +54,6 @@ type Reader struct {
 	marks          versionMarks
 	freeReads      server.FreeList[entryRead]
 	lookup         *server.Lookup
-	otherKeys      [][]byte
 }
 
 // NewReader returns a Reader on which ConfigureReads must be called first.
@@ -253,7 +252,6 @@ func (e *entryRead) handleFetch(reply *wire.ReadReply, err error) {
 		e.windowKeyCount = 0
 		defer m.window.FinishRequest(keyCount, e.fetchTime, m.loop.TurnTime(), err)
 	}
-	isAtHead := reply != nil && reply.Version == m.head.Version() && reply.Version >= r.MinVersion() && len(e.keys) <= server.MaxNarrowReadKeys && len(reply.Items) == len(e.selectedKeys)
 	switch {
 	case r.IsFinished():
 	case err != nil && r.MinVersion() > m.head.Version():
@@ -262,42 +260,7 @@ func (e *entryRead) handleFetch(reply *wire.ReadReply, err error) {
 		r.Fail(err)
 	case err == nil && reply != nil && len(reply.Items) == len(e.keys) && reply.Version >= r.MinVersion():
 		e.finish(reply)
-	case err == nil && reply != nil && isAtHead && e.completeReply(reply):
-		e.finish(&m.lookup.Reply)
 	default:
 		e.step()
 	}
-}
-
-// completeReply sets the reader's lookup to the items of all keys, from a reply at the head for selectedKeys and from the cache.
-// It reports false if the cache has lost one of the other keys.
-func (e *entryRead) completeReply(reply *wire.ReadReply) bool {
-	m, selected := e.reader, e.selectedKeys
-	var storage [server.MaxNarrowReadKeys][]byte
-	others := storage[:0]
-	var isSelected uint64
-	for index, key := range e.keys {
-		if len(selected) > 0 && &selected[0][0] == &key[0] {
-			selected, isSelected = selected[1:], isSelected|1<<index
-		} else {
-			others = append(others, key)
-		}
-	}
-	m.otherKeys = append(m.otherKeys[:0], others...)
-	if len(m.lookup.FillReply(m.entries, m.head, m.otherKeys)) > 0 {
-		return false
-	}
-	items := slices.Grow(m.lookup.Reply.Items, len(reply.Items))[:len(e.keys)]
-	otherCount, fetchedCount := len(others), len(reply.Items)
-	for index := len(items) - 1; index >= 0; index-- {
-		if isSelected>>index&1 != 0 {
-			fetchedCount--
-			items[index] = reply.Items[fetchedCount]
-		} else {
-			otherCount--
-			items[index] = items[otherCount]
-		}
-	}
-	m.lookup.Reply.Items = items
-	return true
 }
