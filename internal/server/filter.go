@@ -120,19 +120,28 @@ func (f *keyFilter) filterChanges(changes *wire.Changes, headVersion uint64) {
 
 // recordKeys notes that the reply that was just sent can fill the subscriber's cache with keys.
 func (c *connection) recordKeys(store kv.StoreID, keys [][]byte) {
-	if c.filter != nil {
-		for _, key := range keys {
-			c.filter.addFingerprint(fingerprint.Hasher(store).HashKey(key))
+	if c.filter == nil {
+		return
+	}
+	var storage [MaxNarrowReadKeys]uint32
+	for group := range slices.Chunk(keys, len(storage)) {
+		for index, key := range group {
+			storage[index] = fingerprint.Hasher(store).HashKey(key)
 		}
+		c.filter.addFingerprints(storage[:len(group)]...)
 	}
 }
 
-func (f *keyFilter) addFingerprint(keyFingerprint uint32) {
+func (f *keyFilter) addFingerprints(fingerprints ...uint32) {
 	if f.bank == nil {
 		f.table.assignBit(f)
 	}
-	if word := &f.bank.words[keyFingerprint%filterBitCount]; *word&f.mask == 0 {
-		*word |= f.mask
-		f.keyCount++
+	// This loop has no branch on a word, so its cache misses overlap.
+	words, mask, addedCount := f.bank.words, f.mask, 0
+	for _, keyFingerprint := range fingerprints {
+		word := &words[keyFingerprint%filterBitCount]
+		addedCount += bits.OnesCount64(mask &^ *word)
+		*word |= mask
 	}
+	f.keyCount += addedCount
 }

@@ -26,7 +26,7 @@ func TestFiltersPassOnlyTheirOwnFingerprints(t *testing.T) {
 			recorded[index], expected[index] = [fingerprintCount]bool{}, nil
 		case choice < 60:
 			added := random.Uint32N(fingerprintCount)
-			filters[index].addFingerprint(added)
+			filters[index].addFingerprints(added)
 			recorded[index][added] = true
 		case choice < 63:
 			var written []byte
@@ -59,7 +59,7 @@ func TestFiltersPassOnlyTheirOwnFingerprints(t *testing.T) {
 func TestTooManyMatchesDropTheSubscribersEntries(t *testing.T) {
 	var table filterTable
 	filter := table.allocateFilter()
-	filter.addFingerprint(0)
+	filter.addFingerprints(0)
 	table.matchKeys(make([]byte, 2*maxMatchBytes))
 	changes := wire.Changes{From: 1}
 	if filter.filterChanges(&changes, 2); changes.From != 2 || len(changes.Keys) != 0 {
