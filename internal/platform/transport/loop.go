@@ -95,6 +95,7 @@ func NewLoop(authenticator *Authenticator, limits Limits) (*Loop, error) {
 	}
 	l.memory = budget.New(l)
 	l.inline.loop, l.inline.watchdog = l, time.AfterFunc(math.MaxInt64, l.inline.checkProgress)
+	l.inline.watchdog.Stop() // Any runtime timer makes each sleep of the process set a kernel timer.
 	l.goroutines.Go(func() {
 		defer cancel()
 		p.run(l.inline.runBatches)
