@@ -67,7 +67,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/platform/{budget,event,histogram,logqueue,mutation,poll,prefetch,proctree,rawio,release}/*.go", "**/internal/model/{kv,fingerprint}/*.go", "!$test"]
+          files: ["**/internal/platform/{budget,event,histogram,logqueue,mutation,poll,prefetch,proctree,rawio,release}/*.go", "**/internal/model/{kv,fingerprint,usage}/*.go", "!$test"]
           deny: &module
             - pkg: holloway.example/rootcast
               desc: a package may import only the layers below it
@@ -83,6 +83,7 @@ linters:
             - holloway.example/rootcast/internal/platform/prefetch
             - holloway.example/rootcast/internal/member/recovery/rejoin
             - holloway.example/rootcast/internal/platform/slab
+            - holloway.example/rootcast/internal/model/usage
             - holloway.example/rootcast/internal/model/wire
         state:
           list-mode: lax
@@ -99,6 +100,7 @@ linters:
             - holloway.example/rootcast/internal/model/fingerprint
             - holloway.example/rootcast/internal/platform/prefetch
             - holloway.example/rootcast/internal/model/tree
+            - holloway.example/rootcast/internal/model/usage
             - holloway.example/rootcast/internal/model/wire
         # Only statemachine joins the subjects of the replicated state.
         state-subjects:
@@ -125,6 +127,7 @@ linters:
             - holloway.example/rootcast/internal/platform/rawio
             - holloway.example/rootcast/internal/client/retry
             - holloway.example/rootcast/internal/model/tree/valuehash
+            - holloway.example/rootcast/internal/model/usage
             - holloway.example/rootcast/internal/model/wire
         member:
           list-mode: lax
@@ -169,6 +172,7 @@ linters:
             - holloway.example/rootcast/internal/platform/transport
             - holloway.example/rootcast/internal/model/fingerprint
             - holloway.example/rootcast/internal/model/tree
+            - holloway.example/rootcast/internal/model/usage
             - holloway.example/rootcast/internal/model/wire
         gateway:
           list-mode: lax

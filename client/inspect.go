@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/client/clientcore"
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/usage"
 	"holloway.example/rootcast/internal/model/wire"
 )
 
@@ -62,6 +63,42 @@ func (c *Client) InspectPrefix(ctx context.Context, prefix string) (Inspection, 
 	var reply wire.InspectReply
 	err := c.queryBroker(ctx, &reply, func(timeout time.Duration) wire.Request { return &wire.Inspect{Timeout: timeout, Prefix: prefix} })
 	return reply.Inspection, err
+}
+
+// AwaitedKeys lists the absent keys under a prefix for which clients wait.
+type AwaitedKeys struct {
+	// Keys has the 256 keys with the most waiters, the most first.
+	Keys []AwaitedKey
+	// WaiterCount includes the waiters of the keys that Keys omits.
+	WaiterCount uint64
+	// IsComplete is false if a node did not answer in time, or runs release 0.8.0.
+	IsComplete bool
+}
+
+// AwaitedKey is a key for which at least one request waits.
+type AwaitedKey struct {
+	// Key is cut to 256 bytes.
+	Key         string
+	WaiterCount uint64
+	// Broker has the most waiters, of BrokerCount brokers that have any.
+	Broker      string
+	BrokerCount int
+}
+
+// ListAwaitedKeys asks the brokers whose clients wait for a key under prefix, and waits up to 1 s for them. It needs no majority.
+func (c *Client) ListAwaitedKeys(ctx context.Context, prefix string) (AwaitedKeys, error) {
+	var reply wire.UsageReport
+	err := c.core.RunAttempts(ctx, surveyExtraTimeout, func(connection *clientcore.Connection, timeout time.Duration) error {
+		if connection.Revision < wire.RevisionCapacity {
+			return kv.Errorf(kv.CodeInvalidArgument, "the broker runs release 0.8.0, which cannot list awaited keys")
+		}
+		return connection.RoundTrip(ctx, &wire.ListWaits{Timeout: timeout, Prefix: prefix}, &reply)
+	})
+	awaited := AwaitedKeys{WaiterCount: reply.Keys.Total[usage.Requests], IsComplete: reply.IsFinal && !reply.HasGaps}
+	for _, row := range reply.Keys.Rows {
+		awaited.Keys = append(awaited.Keys, AwaitedKey{row.Name, row.Counts[usage.Requests], row.BusiestBroker, int(row.BrokerCount)})
+	}
+	return awaited, err
 }
 
 // ListGrants returns the caller's latest grants in prefix order, or none if it has full access.

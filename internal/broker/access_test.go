@@ -87,6 +87,7 @@ func TestRequestsOutsideTheGrantsAreDenied(t *testing.T) {
 		"tree node":          &wire.Fetch{Timeout: testTimeout, Version: version, Locators: []wire.Locator{{Key: []byte("own/a")}}},
 		"missing ranks":      &wire.ReadIndex{Timeout: testTimeout, Barrier: "secret/b", ListMissing: true},
 		"arrival":            &wire.Arrive{Timeout: testTimeout, Name: "shared/b", Size: 1, Ranks: []uint32{0}},
+		"awaited keys":       &wire.ListWaits{Timeout: testTimeout, Prefix: "own"},
 		"survey":             &wire.Survey{Timeout: testTimeout},
 		"put":                buildWrite(kv.OperationPut, "shared/a"),
 		"append":             buildWrite(kv.OperationAppend, "shared/a"),

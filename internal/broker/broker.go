@@ -76,6 +76,7 @@ type backend struct {
 	commitTable
 	forwarder
 	survey.Runner
+	survey.WaitLister
 }
 
 var _ server.BrokerBackend = (*backend)(nil)
@@ -111,7 +112,7 @@ func New(loop event.Loop, config Config) *Broker {
 	b.server.SetRoster(config.Roster)
 	b.upstream = upstream.New(loop, config.buildUpstreamConfig(), b.server.Head, b.server.Background, upstream.Callbacks{
 		AdoptParent: b.adoptParent, AdoptRoster: b.adoptRoster, ApplyAnnouncement: b.applyAnnouncement,
-		SetCommitsPaused: parts.setPaused, AnswerSurvey: b.server.AnswerSurvey,
+		SetCommitsPaused: parts.setPaused, AnswerQuery: b.server.AnswerQuery,
 	})
 	parts.Entries = fetch.NewEntries(loop, b.server.Head, b.upstream, &b.counters)
 	parts.SetCache(entries)
@@ -122,6 +123,7 @@ func New(loop event.Loop, config Config) *Broker {
 	parts.commitTable = commitTable{loop: loop, upstream: b.upstream, commits: map[xxh3.Uint128]*forwardedCommit{}}
 	parts.spacingTimer = loop.NewTimer(parts.burstWindow.EndSpacing)
 	parts.Runner = survey.Runner{Loop: loop, LoadTopology: config.LoadTopology, QueryStatus: parts.CollectStatus}
+	parts.WaitLister = survey.WaitLister{Loop: loop, Upstream: b.upstream, Random: config.Random}
 	b.divideSpareBytes()
 	b.configureWindows()
 	return b

@@ -62,7 +62,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(), newDemoCommand(), newInitCommand(), newTopologyCommand(), newCertCommand(), newMemberCommand(), newBrokerCommand())
 	addCommandGroup(root, "Commands that use an administrator's certificate:",
 		newGrantCommand(), newRevokeCommand(), newGrantsCommand(), newQuotaCommand(), newDeleteEverythingCommand(),
-		newBackupCommand(), newRestoreCommand())
+		newBackupCommand(), newRestoreCommand(), newTopCommand())
 	addCommandGroup(root, "Commands for a scheduler and its jobs:", newJobCommand())
 	root.AddCommand(newVersionCommand())
 	return root

@@ -34,7 +34,8 @@ it prints what it knows and exits with status 75.
   silent   connected to its parent, and did not answer within 3 s
   missing  in the cluster file, and connected to no node that answered
   ok       ordered by the round trip from its member
-It names the brokers that answer clearly later than their siblings.`,
+It names the brokers that answer clearly later than their siblings, and counts
+the brokers of each release.`,
 		Example: `  rootcast status
   rootcast status --brokers
   rootcast status --json | jq -r '.members[] | select(.role == "leader") | .name'`,

@@ -42,7 +42,7 @@ func formatBrokerSurvey(survey client.BrokerSurvey) string {
 			text += fmt.Sprintf("version lag\tlargest %d (%s)\n", last.VersionLag, last.Name)
 		}
 	}
-	text += formatSlowBrokers(answered)
+	text += formatReleases(answered) + formatSlowBrokers(answered)
 	for _, name := range slices.Sorted(maps.Keys(survey.UnsurveyedMembers)) {
 		text += fmt.Sprintf("not surveyed\tmember %s: %s\n", name, survey.UnsurveyedMembers[name])
 	}
@@ -51,6 +51,42 @@ func formatBrokerSurvey(survey client.BrokerSurvey) string {
 		text += fmt.Sprintf("(at most %d brokers of each state; --json lists all)\n", maxRowsPerState)
 	}
 	return text
+}
+
+// formatReleases returns a tab-separated line for each release. It names the first brokers of all but the most common.
+func formatReleases(brokers []client.BrokerStatus) string {
+	namesByRelease := map[string][]string{}
+	for _, broker := range brokers {
+		release := cmp.Or(broker.Release, kv.UnknownRelease)
+		namesByRelease[release] = append(namesByRelease[release], broker.Name)
+	}
+	releases := slices.SortedFunc(maps.Keys(namesByRelease), func(a, b string) int {
+		return cmp.Or(len(namesByRelease[b])-len(namesByRelease[a]), cmp.Compare(a, b))
+	})
+	var lines strings.Builder
+	for index, release := range releases {
+		names := namesByRelease[release]
+		fmt.Fprintf(&lines, "release\t%s: %d", quoteIfNeeded(release), len(names))
+		if index > 0 {
+			slices.Sort(names)
+			fmt.Fprintf(&lines, " (%s)", abbreviateHostList(names))
+		}
+		lines.WriteString("\n")
+	}
+	return lines.String()
+}
+
+// abbreviateHostList returns about one line of ranges.
+func abbreviateHostList(names []string) string {
+	const maxListBytes = 80
+	count := len(names)
+	for count > 1 && len(formatHostList(names[:count])) > maxListBytes {
+		count /= 2
+	}
+	if count < len(names) {
+		return fmt.Sprintf("%s and %d more", quoteIfNeeded(formatHostList(names[:count])), len(names)-count)
+	}
+	return quoteIfNeeded(formatHostList(names))
 }
 
 // formatSlowBrokers returns a tab-separated line for each of the first maxRowsPerState slow brokers.

@@ -10,6 +10,7 @@ import (
 	"holloway.example/rootcast/internal/broker/survey"
 	"holloway.example/rootcast/internal/node/config"
 	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/release"
 )
 
 // BuildBrokerConfig completes o.Broker with the position of self in the tree.
@@ -24,7 +25,7 @@ func (o *BrokerOptions) BuildBrokerConfig(cluster *config.Cluster, self *config.
 	// Filtering moves work to the parent, which a member has no cores for.
 	config.FilterAnnouncements = config.FilterAnnouncements && self.Depth > 1
 	config.Server.OwnerUID, config.Server.AnnounceInterval = uint32(os.Geteuid()), o.AnnounceInterval
-	config.LoadTopology = o.loadTopology
+	config.LoadTopology, config.Server.Release = o.loadTopology, release.FormatVersion()
 	config.OnReady = func() { slog.Info("broker is serving") }
 	return config
 }

@@ -76,6 +76,8 @@ type BrokerBackend interface {
 	// IsParentLinkSlowerThan reports whether the link to the parent delays every request by limit or more, whatever the state
 	// of the store. It starts a measurement for later calls, unless there is a recent one.
 	IsParentLinkSlowerThan(limit time.Duration) bool
+	// ListWaits answers with the keys that the clients of all brokers wait for.
+	ListWaits(message *wire.ListWaits, done func(*wire.UsageReport, error))
 	// SurveyBrokers answers with a kv.BrokerSurvey.
 	SurveyBrokers(message *wire.Survey, done func(*wire.StatusReply, error))
 }

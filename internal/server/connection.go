@@ -47,6 +47,9 @@ type connection struct {
 	// wideReadPosition is the priority of the connection's last read in the WideReadQueue.
 	wideReadPosition uint64
 	usage            *userUsage
+	// user is a client's Unix user, and sampleCount the number of its requests whose replies a meter awaits.
+	user        uint32
+	sampleCount int
 }
 
 func (c *connection) isBroker() bool { return c.peer.Role == event.RoleBroker }
@@ -70,6 +73,7 @@ type sender struct {
 	codec       wire.Codec
 	frame       []byte
 	sharedItems sharedItems
+	meters      meterList
 }
 
 func (c *connection) send(id uint64, message wire.Message) {
@@ -84,6 +88,9 @@ func (c *connection) send(id uint64, message wire.Message) {
 		frameBytes = c.sendFrame(s.frame, id, message)
 	}
 	c.usage.countReply(frameBytes)
+	if c.sampleCount > 0 {
+		s.meters.countReply(c, id, frameBytes)
+	}
 	if isWide && frameBytes > maxNarrowReplyBytes {
 		s.wideReads.addReceiver(c)
 	}

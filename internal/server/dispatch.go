@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"strconv"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -36,6 +35,9 @@ func (h *connectionHandler) HandleFrame(frame []byte) {
 	messageType, id, body, err := wire.SplitFrame(frame)
 	if err == nil {
 		c.usage.countRequest(messageType, len(frame))
+		if len(s.sender.meters) > 0 && c.usage != nil {
+			s.sender.meters.countRequest(c, messageType, id, body, len(frame))
+		}
 		err = s.dispatch(c, messageType, id, body)
 	}
 	if err == nil {
@@ -70,6 +72,10 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 		return s.handleSurveyQuery(c, id)
 	case messageType == wire.TypeSurveyReport:
 		return s.surveys.handleReport(c, id, body)
+	case messageType == wire.TypeUsageQuery:
+		return s.handleUsageQuery(c, id, body)
+	case messageType == wire.TypeUsageReport:
+		return s.usageQueries.handleReport(c, id, body)
 	case c.revision == 0:
 		c.send(id, wire.NewError(kv.Errorf(kv.CodeInvalidArgument, "the client is of release 0.3.0: build it with release 0.8.0 or later")))
 		return nil
@@ -103,6 +109,8 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 		return startRequest(s, c, id, body, s.watches.serveWatch)
 	case wire.TypeInspect:
 		return startRequest(s, c, id, body, s.serveInspect)
+	case wire.TypeListWaits:
+		return startRequest(s, c, id, body, s.serveListWaits)
 	case wire.TypeListGrants:
 		return startRequest(s, c, id, body, s.serveListGrants)
 	case wire.TypeRenew:
@@ -165,6 +173,8 @@ func (s *Server) serveRestricted(r *Request, message wire.Request, serve func())
 		serve()
 	case *wire.Inspect:
 		s.access.authorize(r, func(access kv.Access) error { return access.CheckRead(message.Prefix) }, serve)
+	case *wire.ListWaits:
+		s.access.authorize(r, func(access kv.Access) error { return access.CheckRead(message.Prefix) }, serve)
 	case *wire.Pin:
 		s.access.authorizeSnapshot(r, message.Version, serve)
 	case *wire.WaitKey:
@@ -224,7 +234,8 @@ func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 	c.isWelcomed, c.isSubscribed, c.announcedVersion = true, hello.Subscribe, s.Version()
 	c.hasPolicySubscription, c.isStandby = c.isBroker() && hello.WithPolicy, hello.IsStandby
 	if !c.isBroker() {
-		c.usage = s.usage.addConnection(strconv.FormatUint(uint64(cmp.Or(hello.User, c.peer.UID)), 10))
+		c.user = cmp.Or(hello.User, c.peer.UID)
+		c.usage = s.usage.addConnection(formatUser(c.user))
 	}
 	s.announcer.sendNewPolicy(c)
 	welcome := wire.Welcome{Store: s.Store(), Head: s.announcer.describeHead(), Revision: c.revision}

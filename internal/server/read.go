@@ -355,5 +355,8 @@ func (s *Server) ReadCached(user uint32, minimum kv.Token, keys [][]byte) (snaps
 		return kv.Token{}, nil, false
 	}
 	s.counters.Reads++
+	if len(s.sender.meters) > 0 {
+		s.sender.meters.countCachedRead(user, keys, s.reads.lookup.Reply.Items)
+	}
 	return kv.Token{Store: s.Store(), Version: s.Version()}, s.reads.lookup.Reply.Items, true
 }

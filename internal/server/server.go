@@ -40,6 +40,8 @@ type Options struct {
 	HasPartialChanges bool
 	// Group receives the new server. Nil selects a group of its own.
 	Group *Group
+	// Release is reported in surveys.
+	Release string
 	// Random is used only by New. Nil selects the global source.
 	Random *rand.Rand
 }
@@ -83,22 +85,23 @@ type Server struct {
 	usage    usageTable
 	roster   *wire.Roster // may be nil
 
-	memory      *memoryLedger
-	sender      *sender
-	connections *connectionSet
-	announcer   *announcer
-	requests    *requestTable
-	confirmer   *confirmer
-	access      *authorizer
-	trees       *treeReader
-	reads       *pointReader
-	keyWaits    *keyWaitTable
-	commits     *committer
-	arrivalSets *arrivalSetTable
-	fences      *fenceTable
-	renewals    *renewalMerger
-	watches     *watchTable
-	surveys     *surveyTable
+	memory       *memoryLedger
+	sender       *sender
+	connections  *connectionSet
+	announcer    *announcer
+	requests     *requestTable
+	confirmer    *confirmer
+	access       *authorizer
+	trees        *treeReader
+	reads        *pointReader
+	keyWaits     *keyWaitTable
+	commits      *committer
+	arrivalSets  *arrivalSetTable
+	fences       *fenceTable
+	renewals     *renewalMerger
+	watches      *watchTable
+	surveys      *surveyTable
+	usageQueries *usageQueryTable
 }
 
 // New returns a server without a store. It does not call backend.
@@ -138,6 +141,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.renewals = newRenewalMerger(loop, backend.Renew)
 	s.watches = newWatchTable(loop, head, s.memory, s.Waiters, broker, backend.Watch)
 	s.surveys = &surveyTable{loop: loop, head: head, connections: s.connections}
+	s.usageQueries = &usageQueryTable{loop: loop, connections: s.connections, keyWaits: s.keyWaits, meters: &s.sender.meters, queries: map[uint64]*usageQuery{}}
 	return s
 }
 

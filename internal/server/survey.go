@@ -56,30 +56,53 @@ func (t *surveyTable) handleReport(c *connection, id uint64, body []byte) error 
 	if own != nil {
 		own.RoundTripMicroseconds = uint64((t.loop.Now() - query.sentAt).Microseconds())
 		own.VersionLag = t.head.Version() - min(own.Version, t.head.Version())
+		if c.revision < wire.RevisionCapacity {
+			own.Release = "0.8.0 or earlier"
+		}
 	}
 	query.forward(report)
 	return nil
 }
 
 func (s *Server) describeSelf() wire.SurveyResult {
-	return wire.SurveyResult{State: wire.SurveyAnswered, Version: s.Version(), PendingRequestCount: uint64(len(s.requests.deadlines.entries))}
+	return wire.SurveyResult{
+		State: wire.SurveyAnswered, Version: s.Version(), PendingRequestCount: uint64(len(s.requests.deadlines.entries)), Release: s.options.Release,
+	}
 }
 
-// AnswerSurvey passes a broker's own report to send, and then those of its children as they arrive.
-func (s *Server) AnswerSurvey(send func(*wire.SurveyReport)) {
-	send(&wire.SurveyReport{Results: append(s.surveys.queryChildren(send), s.describeSelf())})
+// AnswerQuery takes a wire.SurveyQuery or wire.UsageQuery from a broker's parent, which has revision. It passes each report to send.
+func (s *Server) AnswerQuery(messageType wire.Type, id uint64, body []byte, revision uint32, send func(wire.Message)) error {
+	if messageType == wire.TypeSurveyQuery {
+		forward := func(report *wire.SurveyReport) { send(report.LimitToRevision(revision)) }
+		forward(&wire.SurveyReport{Results: append(s.surveys.queryChildren(forward), s.describeSelf())})
+		return nil
+	}
+	var query wire.UsageQuery
+	if err := s.codec.Parse(body, &query); err != nil {
+		return err
+	}
+	// Only the first loop of a relay has clients.
+	s.usageQueries.startQuery(id, &query, s.options.Group.servers[0] == s, func(report *wire.UsageReport) { send(report) })
+	return nil
+}
+
+// mayQueryTree reports whether c may send a query that wakes every broker below this server.
+func (s *Server) mayQueryTree(c *connection) bool {
+	return s.broker == nil && (c.isBroker() || c.peer.Role == event.RoleAdmin)
+}
+
+func (c *connection) sendReport(id uint64, report wire.Message) {
+	if c.conn.QueuedBytes() <= MaxSurveyBacklogBytes {
+		c.send(id, report)
+	}
 }
 
 // handleSurveyQuery queries the children of every frontend of a member. The member's own result follows those of all its children.
 func (s *Server) handleSurveyQuery(c *connection, id uint64) error {
-	if !c.isBroker() && c.peer.Role != event.RoleAdmin || s.broker != nil {
+	if !s.mayQueryTree(c) {
 		return wire.ErrMalformed
 	}
-	sendReport := func(report *wire.SurveyReport) {
-		if c.conn.QueuedBytes() <= MaxSurveyBacklogBytes {
-			c.send(id, report)
-		}
-	}
+	sendReport := func(report *wire.SurveyReport) { c.sendReport(id, report.LimitToRevision(c.revision)) }
 	remainingCount := s.options.Group.Size()
 	s.options.Group.VisitServers(func(frontend *Server) {
 		results := frontend.surveys.queryChildren(func(report *wire.SurveyReport) { s.loop.Post(func() { sendReport(report) }) })

@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"strconv"
 
 	"holloway.example/rootcast/internal/model/wire"
 )
@@ -11,6 +12,8 @@ const (
 	maxTrackedUsers = 64
 	overflowUser    = "other"
 )
+
+func formatUser(user uint32) string { return strconv.FormatUint(uint64(user), 10) }
 
 // Usage holds the totals of one user's client connections. RequestCount includes CommitCount.
 type Usage struct {

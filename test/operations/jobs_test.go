@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -75,6 +76,16 @@ func TestJobFromStartToEnd(t *testing.T) {
 	d.waitForOpenBarrier()
 	requireContains(t, user.start(binary, "job", "inspect")(0), "job/1/0/ready  1 of 6   0,2-5", secondUser+"  1h0m0s", "job/1/0/alive/0")
 	requireContains(t, user.start(binary, "job", "inspect", "job/1/0/", "--json")(0), `"missing_ranks":[0,2,3,4,5]`, `"ttl_ms":3600000`)
+	waitForKey := user.start(binary, "get", "job/1/0/address/\x1b", "--wait")
+	waitUntil(d.Ctx, t, func() error {
+		if output := user.start(binary, "job", "inspect")(0); !strings.Contains(output, `"job/1/0/address/\x1b"  1        `+user.broker.Name) {
+			return fmt.Errorf("the output lacks the awaited key:\n%s", output)
+		}
+		return nil
+	})
+	requireContains(t, user.start(binary, "job", "inspect", "--json")(0), `"awaited_keys":[{"key":"job/1/0/address/\u001b","waiter_count":1,`)
+	user.start(binary, "put", "job/1/0/address/\x1b", "")(0)
+	waitForKey(0)
 	requireContains(t, user.start(binary, "job", "inspect", "job/")(2), "permission denied")
 
 	d.runAdminCommand(0, "job", "start", "job/10/0/", "--user", secondUser)

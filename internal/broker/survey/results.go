@@ -23,13 +23,16 @@ type surveyResults struct {
 }
 
 func (r *surveyResults) summarize() kv.BrokerSurvey {
-	survey := kv.BrokerSurvey{UnsurveyedMembers: map[string]string{}}
+	survey := kv.BrokerSurvey{UnsurveyedMembers: map[string]string{}, ReleaseCounts: map[string]int{}}
 	for name, err := range r.memberErrors {
 		survey.UnsurveyedMembers[name] = err.Error()
 	}
 	medians := r.computeSiblingMedians()
 	for _, result := range r.brokers {
-		survey.Brokers = append(survey.Brokers, r.describeResult(result, medians[result.Parent]))
+		status := r.describeResult(result, medians[result.Parent])
+		if survey.Brokers = append(survey.Brokers, status); status.State == kv.BrokerOK {
+			survey.ReleaseCounts[status.Release]++
+		}
 	}
 	for name, parent := range r.topology.PreferredParents {
 		if _, isReported := r.brokers[name]; !isReported {
@@ -78,6 +81,7 @@ func (r *surveyResults) describeResult(result wire.SurveyResult, siblingMedian t
 	status := kv.BrokerStatus{Name: result.Name, Parent: result.Parent, State: kv.BrokerSilent}
 	if result.State == wire.SurveyAnswered {
 		status.State, status.Version, status.PendingRequestCount = kv.BrokerOK, result.Version, result.PendingRequestCount
+		status.Release = cmp.Or(result.Release, kv.UnknownRelease)
 		var microseconds uint64
 		// The count ends a cycle, which only false reports can form.
 		for hop, count := result, 0; hop.State == wire.SurveyAnswered && count < len(r.brokers); hop, count = r.brokers[hop.Parent], count+1 {

@@ -17,7 +17,7 @@ func TestSurveySumsHopsAndListsTheWorstFirst(t *testing.T) {
 	}}
 	for _, result := range []wire.SurveyResult{
 		{Name: "relay", Parent: "kv1", State: wire.SurveyQueried},
-		{Name: "relay", Parent: "kv1", State: wire.SurveyAnswered, Version: 8, VersionLag: 2, RoundTripMicroseconds: 250_000},
+		{Name: "relay", Parent: "kv1", State: wire.SurveyAnswered, Version: 8, VersionLag: 2, RoundTripMicroseconds: 250_000, Release: "0.9.0"},
 		{Name: "paused", Parent: "relay", State: wire.SurveyQueried},
 		{Name: "leaf", Parent: "relay", State: wire.SurveyAnswered, Version: 5, VersionLag: 3, RoundTripMicroseconds: 500_000},
 		// The leaf also has a connection to a parent that it is trying.
@@ -29,9 +29,9 @@ func TestSurveySumsHopsAndListsTheWorstFirst(t *testing.T) {
 	expected := []kv.BrokerStatus{
 		{Name: "paused", Parent: "relay", State: kv.BrokerSilent},
 		{Name: "killed", Parent: "relay", State: kv.BrokerMissing},
-		{Name: "leaf", Parent: "relay", State: kv.BrokerOK, Version: 5, VersionLag: 5, RoundTripSeconds: 0.75, HopSeconds: 0.5, SiblingHopSeconds: 0.5},
-		{Name: "relay", Parent: "kv1", State: kv.BrokerOK, Version: 8, VersionLag: 2, RoundTripSeconds: 0.25, HopSeconds: 0.25, IsSlow: true},
-		{Name: "unlisted", Parent: "kv1", State: kv.BrokerOK, Version: 10},
+		{Name: "leaf", Parent: "relay", State: kv.BrokerOK, Release: kv.UnknownRelease, Version: 5, VersionLag: 5, RoundTripSeconds: 0.75, HopSeconds: 0.5, SiblingHopSeconds: 0.5},
+		{Name: "relay", Parent: "kv1", State: kv.BrokerOK, Release: "0.9.0", Version: 8, VersionLag: 2, RoundTripSeconds: 0.25, HopSeconds: 0.25, IsSlow: true},
+		{Name: "unlisted", Parent: "kv1", State: kv.BrokerOK, Release: kv.UnknownRelease, Version: 10},
 	}
 	if actual := s.results.summarize().Brokers; !slices.Equal(actual, expected) || s.silentCount != 1 {
 		t.Errorf("the survey awaits %d brokers and lists %+v, expected 1 and %+v", s.silentCount, actual, expected)

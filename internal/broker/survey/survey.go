@@ -1,4 +1,4 @@
-// Package survey collects the state and the latency of every broker of a cluster.
+// Package survey collects the state, the latency and the usage of every broker of a cluster.
 package survey
 
 import (
@@ -117,9 +117,13 @@ func (s *survey) start(topology Topology, duration time.Duration) {
 
 func (s *survey) dialMember(member event.Endpoint) {
 	s.results.memberErrors[member.Name] = errMemberSilent
-	conn := s.loop.Dial(member, surveyHandler{s, member.Name})
-	conn.Send(s.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
-	s.conns = append(s.conns, conn)
+	s.conns = append(s.conns, dialWithHello(s.loop, member, surveyHandler{s, member.Name}))
+}
+
+func dialWithHello(loop event.Loop, member event.Endpoint, handler event.Handler) event.Conn {
+	conn := loop.Dial(member, handler)
+	conn.Send(new(wire.Codec).AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	return conn
 }
 
 // addUnlistedMembers extends the survey to the members in the store's status that the cluster file lacks, and repeats its queries.

@@ -33,6 +33,9 @@ var errNoParent = kv.Errorf(kv.CodeUnavailable, "the broker has no connection to
 // ReplyHandler receives the body of a reply, or an error.
 type ReplyHandler func(messageType wire.Type, body []byte, err error)
 
+// QueryHandler is server.Server.AnswerQuery.
+type QueryHandler func(messageType wire.Type, id uint64, body []byte, revision uint32, send func(wire.Message)) error
+
 type pendingCall struct {
 	// handle is nil for a probe of requestProgress.
 	handle   ReplyHandler
@@ -55,12 +58,11 @@ type linkObserver interface {
 
 // dialer opens links, and holds what they share.
 type dialer struct {
-	loop     event.Loop
-	config   Config
-	head     *server.Head
-	observer linkObserver
-	// answerSurvey is Callbacks.AnswerSurvey.
-	answerSurvey       func(send func(*wire.SurveyReport))
+	loop               event.Loop
+	config             Config
+	head               *server.Head
+	observer           linkObserver
+	answerQuery        QueryHandler
 	nextRefusalLogTime time.Duration
 	// The remaining fields are scratch space.
 	codec    wire.Codec
@@ -251,10 +253,10 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 		l.leaderName, l.revision = welcome.Head.Leader, welcome.Revision
 		l.version, l.versionTime = welcome.Head.Root.Version, l.lastHeard
 		l.observer.handleWelcome(l, &welcome)
-	case messageType == wire.TypeSurveyQuery:
+	case messageType == wire.TypeSurveyQuery, messageType == wire.TypeUsageQuery:
 		// A server that has no root queries its subscribers too, although it is not their parent.
 		if l.kind == parentLink {
-			l.answerSurvey(func(report *wire.SurveyReport) {
+			return l.answerQuery(messageType, id, body, l.revision, func(report wire.Message) {
 				if l.conn.QueuedBytes() <= server.MaxSurveyBacklogBytes {
 					l.send(id, report)
 				}

@@ -47,7 +47,7 @@ type Callbacks struct {
 	AdoptRoster func(*wire.Roster)
 	// SetCommitsPaused reports whether an electionPause is in effect.
 	SetCommitsPaused func(isPaused bool)
-	AnswerSurvey     func(send func(*wire.SurveyReport))
+	AnswerQuery      QueryHandler
 }
 
 // LinkCounters holds totals since the broker started.
@@ -154,7 +154,7 @@ type Upstream struct {
 // New returns an Upstream without links. head is the broker's, and background paces the input of the bulk link.
 func New(loop event.Loop, config Config, head *server.Head, background *event.BackgroundQueue, callbacks Callbacks) *Upstream {
 	u := &Upstream{callbacks: callbacks, background: background, fileConfig: config, roster: config.Roster}
-	u.dialer = &dialer{loop: loop, config: config.applyRoster(u.roster), head: head, observer: u, answerSurvey: callbacks.AnswerSurvey}
+	u.dialer = &dialer{loop: loop, config: config.applyRoster(u.roster), head: head, observer: u, answerQuery: callbacks.AnswerQuery}
 	u.timer = loop.NewTimer(u.updateLinks)
 	u.announcements.init(loop, callbacks.ApplyAnnouncement)
 	u.standbys = newStandbySet(u.dialer, u.Parent, u.dialFasterParent)
@@ -176,6 +176,12 @@ func (u *Upstream) Start() { u.updateLinks() }
 
 // Parent returns the link to the parent, or nil.
 func (u *Upstream) Parent() *Link { return u.parent }
+
+// ListMembers returns the store's members, as far as the broker knows them.
+func (u *Upstream) ListMembers() []event.Endpoint {
+	current := u.config.Parents[:len(u.config.Parents)-u.config.formerMemberCount]
+	return slices.DeleteFunc(slices.Clone(current), func(parent event.Endpoint) bool { return parent.IsRelay })
+}
 
 // GetStatusLink may return nil. Without a parent it returns a server that has no root, since that is when an operator most needs a status.
 func (u *Upstream) GetStatusLink() *Link { return cmp.Or(u.parent, u.rootless) }

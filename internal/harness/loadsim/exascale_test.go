@@ -8,6 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"holloway.example/rootcast/internal/broker/survey"
+	"holloway.example/rootcast/internal/model/usage"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/event/simulated"
 )
 
@@ -23,13 +27,8 @@ var exascale = Scale{
 // See journal/relay-cost.md.
 func BenchmarkExascale(b *testing.B) {
 	const periodDuration, recoveryTimeout = 500 * time.Millisecond, 10 * time.Second
-	scale := exascale
-	scale.CommitsPerSecond, scale.ReadsPerSecond = scale.CommitsPerSecond**loadPercent/100, scale.ReadsPerSecond**loadPercent/100
 	for b.Loop() {
-		c := Start(*firstSeed, scale, func(*simulated.World) *slog.Logger { return slog.New(slog.DiscardHandler) })
-		for _, machine := range c.Machines {
-			machine.BytesPerSecond, machine.PacketTime = 1250e6, 5*time.Microsecond
-		}
+		c := startExascale()
 		c.Run(periodDuration)
 		startTime, leader, before := c.Now(), c.FindLeader(), c.SumCounters()
 		sentBytes := leader.Machine.SentBytes
@@ -57,4 +56,36 @@ func BenchmarkExascale(b *testing.B) {
 		}
 		b.ReportMetric((c.Now() - faultTime - 2*settleTime).Seconds(), "recovery-s")
 	}
+}
+
+// BenchmarkExascaleTop reports the simulated time of `rootcast top`, and its error in the rate of requests. See journal/top.md.
+func BenchmarkExascaleTop(b *testing.B) {
+	for b.Loop() {
+		c := startExascale()
+		var members []event.Endpoint
+		for _, member := range c.Members {
+			members = append(members, event.Endpoint{Name: member.Name, Address: member.Name, Service: event.ServiceStore})
+		}
+		var result *survey.UsageResult
+		loop, query := c.newNode(event.RoleAdmin, "admin").Process.NewLoop(), &wire.UsageQuery{Window: time.Second, Depth: 2, User: usage.SeveralUsers}
+		startTime, startCount := c.Now(), c.load.requestCount
+		survey.CollectUsage(loop, members, 1, query, 2*query.Window, func(collected *survey.UsageResult) { result = collected })
+		c.RunUntil(3*query.Window, func() bool { return result != nil })
+		if expected := len(c.Relays) + len(c.Leaves); len(result.AnsweredBrokers) != expected {
+			b.Fatalf("%d brokers answered, expected %d", len(result.AnsweredBrokers), expected)
+		}
+		seconds := (c.Now() - startTime).Seconds()
+		b.ReportMetric(seconds, "top-s")
+		b.ReportMetric(100*(float64(result.Users.Total[usage.Requests])*seconds/float64(c.load.requestCount-startCount)-1), "error-percent")
+	}
+}
+
+func startExascale() *Cluster {
+	scale := exascale
+	scale.CommitsPerSecond, scale.ReadsPerSecond = scale.CommitsPerSecond**loadPercent/100, scale.ReadsPerSecond**loadPercent/100
+	c := Start(*firstSeed, scale, func(*simulated.World) *slog.Logger { return slog.New(slog.DiscardHandler) })
+	for _, machine := range c.Machines {
+		machine.BytesPerSecond, machine.PacketTime = 1250e6, 5*time.Microsecond
+	}
+	return c
 }

@@ -11,18 +11,24 @@ const (
 	BrokerOK      = "ok"
 )
 
+// UnknownRelease is the release of a broker whose answer passed a node of release 0.8.0.
+const UnknownRelease = "unknown"
+
 // BrokerSurvey describes every broker of the tree.
 type BrokerSurvey struct {
 	// Brokers lists the worst first: the silent, the missing, the unknown, and then the others by descending round trip.
 	Brokers []BrokerStatus `json:"brokers"`
 	// UnsurveyedMembers holds, by member name, why that member's part of the tree is not included.
 	UnsurveyedMembers map[string]string `json:"unsurveyed_members,omitempty"`
+	// ReleaseCounts counts the brokers with BrokerOK by their Release.
+	ReleaseCounts map[string]int `json:"release_counts,omitempty"`
 }
 
 // BrokerStatus describes one broker. The numbers are zero unless State is BrokerOK.
 type BrokerStatus struct {
-	Name  string `json:"name"`
-	State string `json:"state"`
+	Name    string `json:"name"`
+	State   string `json:"state"`
+	Release string `json:"release,omitempty"`
 	// Parent is the node to which the broker is connected, or else its preferred parent.
 	Parent  string `json:"parent"`
 	Version uint64 `json:"version"`

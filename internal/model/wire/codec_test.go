@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/usage"
 )
 
 func makeSamples() []Layout {
@@ -51,6 +52,12 @@ func makeSamples() []Layout {
 		&PolicyChanges{{Kind: kv.ChangeSetQuota, User: 1, Prefix: key, Bytes: 1 << 40}},
 		&Status{Timeout: time.Second},
 		&StatusReply{JSON: key},
+		&UsageQuery{Window: time.Second, Prefix: "a/", Depth: 2, Order: usage.SentBytes, User: usage.SeveralUsers},
+		&UsageReport{IsFinal: true, Report: usage.Report{
+			Keys:  usage.Summary{Rows: []usage.Row{{Name: "a/", Counts: usage.Counts{1, 2, 3, 4}, User: 5, BrokerCount: 6, BusiestBroker: "b", BusiestCount: 7}}},
+			Users: usage.Summary{Total: usage.Counts{1, 2, 3, 4}, MaxError: 5}, AnsweredBrokers: []string{"b"}, OutdatedBrokers: []string{"c"},
+		}},
+		&ListWaits{Timeout: time.Second, Prefix: "a/"},
 	}
 }
 

@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // maxSurveyResults is above the number of children of any server.
 const maxSurveyResults = 1 << 16
@@ -50,6 +53,8 @@ type SurveyResult struct {
 	// RoundTripMicroseconds is from the parent's SurveyQuery to this result, on the parent's clock.
 	// VersionLag is the parent's version at that time, less Version.
 	RoundTripMicroseconds, VersionLag uint64
+	// Release is the node's, or empty if a node below RevisionCapacity has forwarded the result.
+	Release string
 }
 
 // SurveyReport answers a SurveyQuery. A node's own result comes no earlier than the SurveyQueried results of its children.
@@ -70,7 +75,25 @@ func (m *SurveyReport) Code(c *Codec) {
 		c.Uint64(&result.PendingRequestCount)
 		c.Uint64(&result.RoundTripMicroseconds)
 		c.Uint64(&result.VersionLag)
+		if c.isDecoding {
+			result.Release = ""
+		}
 	})
+	if c.HasTrailer(slices.ContainsFunc(m.Results, func(result SurveyResult) bool { return result.Release != "" })) {
+		for index := range m.Results {
+			c.String(&m.Results[index].Release)
+		}
+	}
+}
+
+// LimitToRevision clears the fields that a receiver of revision does not know, and returns m.
+func (m *SurveyReport) LimitToRevision(revision uint32) *SurveyReport {
+	if revision < RevisionCapacity {
+		for index := range m.Results {
+			m.Results[index].Release = ""
+		}
+	}
+	return m
 }
 
 // NameSender fills in what the report's sender left empty, and returns its own result, or nil.

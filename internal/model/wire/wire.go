@@ -71,6 +71,9 @@ const (
 	TypeCountReply
 	TypeReserve
 	TypeReserveReply
+	TypeUsageQuery
+	TypeUsageReport
+	TypeListWaits
 )
 
 // TypeRoster is the type of Roster.

@@ -1,0 +1,71 @@
+package survey
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/broker/upstream"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+)
+
+const (
+	waitListingTimeout = time.Second
+	// waitListingInterval separates the listings of one broker, since each costs every member a handshake.
+	waitListingInterval = 100 * time.Millisecond
+	maxQueuedPrefixes   = 16
+)
+
+// WaitLister lists awaited keys. Each member has the waits of its own subtree, so a request travels
+// up to a child of a member, which asks all members. They ask only the children that wait under the prefix.
+type WaitLister struct {
+	Loop     event.Loop
+	Upstream *upstream.Upstream
+	Random   *rand.Rand
+	// queue holds the listings that have not started. isBusy is set from a start until waitListingInterval after the end.
+	queue  []*waitListing
+	isBusy bool
+}
+
+// waitListing is shared by the requests for one prefix.
+type waitListing struct {
+	prefix    string
+	callbacks []func(*wire.UsageReport, error)
+}
+
+// ListWaits implements server.BrokerBackend.
+func (l *WaitLister) ListWaits(message *wire.ListWaits, done func(*wire.UsageReport, error)) {
+	parent := l.Upstream.Parent()
+	isBelowRelay := parent != nil && parent.IsToRelay()
+	switch index := slices.IndexFunc(l.queue, func(listing *waitListing) bool { return listing.prefix == message.Prefix }); {
+	case isBelowRelay && parent.GetRevision() < wire.RevisionCapacity:
+		done(nil, kv.Errorf(kv.CodeInvalidArgument, "relay %s runs release 0.8.0, which cannot list awaited keys", parent.GetParentName()))
+	case isBelowRelay, parent == nil:
+		upstream.Call(parent, message, done)
+	case index >= 0:
+		l.queue[index].callbacks = append(l.queue[index].callbacks, done)
+	case len(l.queue) == maxQueuedPrefixes:
+		done(nil, kv.Errorf(kv.CodeOverloaded, "%d listings of awaited keys are queued", maxQueuedPrefixes))
+	default:
+		l.queue = append(l.queue, &waitListing{message.Prefix, []func(*wire.UsageReport, error){done}})
+		if !l.isBusy {
+			l.startNextListing()
+		}
+	}
+}
+
+func (l *WaitLister) startNextListing() {
+	if l.isBusy = len(l.queue) > 0; !l.isBusy {
+		return
+	}
+	listing := l.queue[0]
+	l.queue = slices.Delete(l.queue, 0, 1)
+	CollectUsage(l.Loop, l.Upstream.ListMembers(), l.Random.Uint64()|1, &wire.UsageQuery{Prefix: listing.prefix}, waitListingTimeout, func(result *UsageResult) {
+		l.Loop.NewTimer(l.startNextListing).Reset(waitListingInterval)
+		for _, done := range listing.callbacks {
+			done(&result.UsageReport, nil)
+		}
+	})
+}

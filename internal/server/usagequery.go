@@ -1,0 +1,154 @@
+package server
+
+import (
+	"strings"
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/usage"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+)
+
+const (
+	// After a query's window, a server merges reports for at most mergeDelay, and then forwards each one for forwardDuration.
+	// So a silent child costs no other's report, at any depth, and neither value affects a result's correctness.
+	mergeDelay, forwardDuration = 200 * time.Millisecond, 2 * time.Second
+	// Any user can cause a query of awaited keys, so those get only maxWaitQueries of the maxUsageQueries.
+	maxUsageQueries, maxWaitQueries = 64, 48
+)
+
+// usageQueryTable passes each wire.UsageQuery down the tree, and merges the reports on their way up. See journal/top.md.
+type usageQueryTable struct {
+	loop        event.Loop
+	connections *connectionSet
+	keyWaits    *keyWaitTable
+	meters      *meterList
+	queries     map[uint64]*usageQuery // by frame ID
+}
+
+// usageQuery is a query whose final report has not been sent.
+type usageQuery struct {
+	merger *usage.Merger
+	send   func(*wire.UsageReport)
+	timer  event.Timer
+	// pendingCount counts the children and the meter that have not finished.
+	pendingCount int
+	isForwarding bool
+}
+
+// startQuery passes one or more reports to send, which may retain them. servesClients is set for the server that has a broker's clients.
+func (t *usageQueryTable) startQuery(id uint64, message *wire.UsageQuery, servesClients bool, send func(*wire.UsageReport)) {
+	if isRepeated := t.queries[id] != nil; isRepeated || len(t.queries) >= maxUsageQueries || message.Window == 0 && len(t.queries) >= maxWaitQueries {
+		send(&wire.UsageReport{Report: usage.Report{HasGaps: !isRepeated}, IsFinal: true})
+		return
+	}
+	query := &usageQuery{merger: usage.NewMerger(message.Order), send: send, pendingCount: 1}
+	t.queries[id] = query
+	query.timer = t.loop.NewTimer(func() {
+		if query.isForwarding {
+			delete(t.queries, id)
+			return
+		}
+		query.isForwarding = true
+		query.timer.Reset(forwardDuration)
+		send(&wire.UsageReport{Report: query.merger.TakeReport()})
+	})
+	query.timer.Reset(message.Window + mergeDelay)
+
+	own := &wire.UsageReport{IsFinal: true}
+	var waitingChildren map[*connection]bool
+	if message.Window == 0 {
+		own.Keys, waitingChildren = t.keyWaits.summarizeWaits(message.Prefix)
+	} else if servesClients && len(*t.meters) < maxMeterCount {
+		query.pendingCount++
+		t.meters.startMeter(t.loop, id, message, func(report usage.Report) { t.addReport(id, &wire.UsageReport{Report: report, IsFinal: true}) })
+	}
+	for _, c := range t.connections.open {
+		switch {
+		case !c.isSubscribed, message.Window == 0 && !waitingChildren[c]:
+		case c.revision < wire.RevisionCapacity:
+			own.OutdatedBrokers, own.HasGaps = append(own.OutdatedBrokers, c.peer.Name), true
+		default:
+			query.pendingCount++
+			c.send(id, message)
+		}
+	}
+	t.addReport(id, own)
+}
+
+func (t *usageQueryTable) handleReport(c *connection, id uint64, body []byte) error {
+	var report wire.UsageReport
+	if !c.isSubscribed || new(wire.Codec).Parse(body, &report) != nil {
+		return wire.ErrMalformed
+	}
+	report.NameSender(c.peer.Name)
+	t.addReport(id, &report)
+	return nil
+}
+
+func (t *usageQueryTable) addReport(id uint64, report *wire.UsageReport) {
+	query := t.queries[id]
+	if query == nil {
+		return
+	}
+	if query.merger.Add(&report.Report); report.IsFinal {
+		query.pendingCount--
+	}
+	if query.pendingCount == 0 {
+		query.timer.Stop()
+		delete(t.queries, id)
+	}
+	if query.pendingCount == 0 || query.isForwarding {
+		query.send(&wire.UsageReport{Report: query.merger.TakeReport(), IsFinal: query.pendingCount == 0})
+	}
+}
+
+// summarizeWaits returns the keys under prefix that clients wait for, and the child brokers that wait for any.
+// A child's wait can outlast its client's, so only the child knows whether it counts.
+func (t *keyWaitTable) summarizeWaits(prefix string) (keys usage.Summary, children map[*connection]bool) {
+	var table usage.Table
+	children = map[*connection]bool{}
+	for key, wait := range t.byKey {
+		if !strings.HasPrefix(key, prefix) {
+			continue
+		}
+		for _, r := range wait.requests {
+			if c := r.connection; c.isBroker() {
+				children[c] = true
+			} else {
+				table.Add(key, usage.SeveralUsers, usage.Counts{usage.Requests: 1})
+			}
+		}
+	}
+	return table.TakeSummary(), children
+}
+
+// handleUsageQuery queries the children of every frontend of a member.
+func (s *Server) handleUsageQuery(c *connection, id uint64, body []byte) error {
+	var message wire.UsageQuery
+	if !s.mayQueryTree(c) || s.codec.Parse(body, &message) != nil {
+		return wire.ErrMalformed
+	}
+	pendingCount := s.options.Group.Size()
+	s.options.Group.VisitServers(func(frontend *Server) {
+		frontend.usageQueries.startQuery(id, &message, false, func(report *wire.UsageReport) {
+			s.loop.Post(func() {
+				if report.IsFinal {
+					pendingCount--
+				}
+				report.IsFinal = pendingCount == 0
+				c.sendReport(id, report)
+			})
+		})
+	})
+	return nil
+}
+
+func (s *Server) serveListWaits(r *Request, message *wire.ListWaits) {
+	if s.broker == nil {
+		r.Fail(kv.Errorf(kv.CodeInvalidArgument, "only a broker lists awaited keys"))
+	} else if r.proceed(kv.CheckLimit("prefix size in bytes", len(message.Prefix), kv.MaxKeyBytes)) {
+		s.broker.ListWaits(message, forwardReply[*wire.UsageReport](r))
+	}
+}
