@@ -14,22 +14,22 @@ import (
 const (
 	// maxMeterCount bounds the concurrent measurements of a broker. It does not answer a further one.
 	maxMeterCount = 4
-	// A meter doubles its sampling interval after each samplesPerInterval samples, so its cost is logarithmic in the requests.
+	// A sampler doubles its interval after each samplesPerInterval samples, so time and memory are logarithmic in the requests.
 	samplesPerInterval = 512
-	// A request of minLargeRequestBytes is always counted, since a few of those can be most of the bytes.
+	// Requests from minLargeRequestBytes on have their own sampler, since a few of those can be most of the bytes.
 	minLargeRequestBytes = 16 << 10
-	// Past maxUnansweredSamples, the replies to further samples are not counted.
-	maxUnansweredSamples = 16 * samplesPerInterval
 )
 
-// meter estimates the usage of a broker's clients during the window of one wire.UsageQuery. A sample counts for its interval.
+// meter estimates the usage of a broker's clients during the window of one wire.UsageQuery.
+// A leaf's CPU caches are cold at each request, so the meter only appends samples, and summarizes them at the end. See journal/top.md.
 type meter struct {
-	query       *wire.UsageQuery
-	users, keys usage.Table
-	random      *rand.Rand
-	// countdown is the number of requests until the next sample.
-	countdown, sampleCount uint64
-	unanswered             map[requestKey]sample
+	query        *wire.UsageQuery
+	small, large sampler
+	samples      []sample
+	// keyBytes holds the samples' keys, in order.
+	keyBytes []byte
+	// unanswered holds indexes in samples.
+	unanswered map[requestKey]int
 }
 
 type requestKey struct {
@@ -37,106 +37,128 @@ type requestKey struct {
 	id         uint64
 }
 
+// sample stands for weight requests.
 type sample struct {
-	weight uint64
-	user   uint32
-	// prefix is valid if hasKey is set.
-	prefix string
-	hasKey bool
+	weight, user                      uint32
+	receivedBytes, sentBytes, keySize uint32
+	hasKey, isCommit                  bool
+}
+
+// sampler selects requests at random gaps, which match no client's period.
+type sampler struct {
+	random                 rand.PCG
+	skipCount, sampleCount uint32
+}
+
+// drawWeight returns the number of requests that this one stands for, or zero.
+func (s *sampler) drawWeight() uint32 {
+	if s.skipCount > 0 {
+		s.skipCount--
+		return 0
+	}
+	return s.startGap()
+}
+
+func (s *sampler) startGap() (weight uint32) {
+	weight = 1 << (s.sampleCount / samplesPerInterval)
+	if s.sampleCount++; s.sampleCount >= samplesPerInterval {
+		s.skipCount = uint32(s.random.Uint64() % (2<<(s.sampleCount/samplesPerInterval) - 1))
+	}
+	return weight
 }
 
 // meterList holds a server's running meters. It is empty unless an administrator is measuring.
 type meterList []*meter
 
 func (l *meterList) startMeter(loop event.Loop, seed uint64, query *wire.UsageQuery, done func(usage.Report)) {
-	m := &meter{
-		query: query, users: usage.Table{Order: query.Order}, keys: usage.Table{Order: query.Order},
-		random: rand.New(rand.NewPCG(seed, uint64(loop.Now()))), countdown: 1, unanswered: map[requestKey]sample{},
-	}
+	m := &meter{query: query, unanswered: map[requestKey]int{}}
+	m.small.random.Seed(seed, uint64(loop.Now()))
+	m.large.random = m.small.random
 	*l = append(*l, m)
 	loop.NewTimer(func() {
 		*l = slices.DeleteFunc(*l, func(other *meter) bool { return other == m })
 		for request := range m.unanswered {
 			request.connection.sampleCount--
 		}
-		done(usage.Report{Users: m.users.TakeSummary(), Keys: m.keys.TakeSummary(), AnsweredBrokers: []string{""}})
+		done(m.summarizeSamples())
 	}).Reset(query.Window)
+}
+
+// drawWeight is sampler.drawWeight for the users that the query selects.
+func (m *meter) drawWeight(user uint32, requestBytes int) uint32 {
+	if m.query.User != usage.SeveralUsers && m.query.User != user {
+		return 0
+	} else if requestBytes >= minLargeRequestBytes {
+		return m.large.drawWeight()
+	}
+	return m.small.drawWeight()
+}
+
+func (m *meter) appendSample(added sample, key string) {
+	key = key[:min(len(key), usage.MaxNameBytes)]
+	added.keySize = uint32(len(key))
+	m.samples, m.keyBytes = append(m.samples, added), append(m.keyBytes, key...)
 }
 
 func (l *meterList) countRequest(c *connection, messageType wire.Type, id uint64, body []byte, frameBytes int) {
 	for _, m := range *l {
-		if frameBytes >= minLargeRequestBytes {
-			m.sampleRequest(c, messageType, id, body, frameBytes, 1)
-		} else if m.countdown--; m.countdown == 0 {
-			m.sampleRequest(c, messageType, id, body, frameBytes, m.advanceSample())
+		weight := m.drawWeight(c.user, frameBytes)
+		if weight == 0 {
+			continue
 		}
-	}
-}
-
-func (m *meter) sampleRequest(c *connection, messageType wire.Type, id uint64, body []byte, frameBytes int, weight uint64) {
-	key, hasKey := wire.PeekFirstKey(messageType, body)
-	taken, isSelected := m.selectSample(weight, c.user, key, hasKey)
-	if !isSelected {
-		return
-	}
-	counts := usage.Counts{usage.Requests: 1, usage.ReceivedBytes: uint64(frameBytes)}
-	if messageType == wire.TypeCommit || messageType == wire.TypeFence {
-		counts[usage.Commits] = 1
-	}
-	m.addCounts(taken, counts)
-	request := requestKey{c, id}
-	if _, isKnown := m.unanswered[request]; !isKnown && len(m.unanswered) < maxUnansweredSamples {
-		taken.prefix = strings.Clone(taken.prefix)
-		m.unanswered[request] = taken
-		c.sampleCount++
+		// These have no reply, and a Withdraw has the ID of another request.
+		if messageType != wire.TypeWithdraw && messageType != wire.TypeUnpin {
+			unansweredCount := len(m.unanswered)
+			m.unanswered[requestKey{c, id}] = len(m.samples)
+			c.sampleCount += len(m.unanswered) - unansweredCount
+		}
+		key, hasKey := wire.PeekFirstKey(messageType, body)
+		isCommit := messageType == wire.TypeCommit || messageType == wire.TypeFence
+		m.appendSample(sample{weight: weight, user: c.user, receivedBytes: uint32(frameBytes), hasKey: hasKey, isCommit: isCommit}, key)
 	}
 }
 
 func (l *meterList) countReply(c *connection, id uint64, frameBytes int) {
 	for _, m := range *l {
-		if taken, isSampled := m.unanswered[requestKey{c, id}]; isSampled {
+		if index, isSampled := m.unanswered[requestKey{c, id}]; isSampled {
 			delete(m.unanswered, requestKey{c, id})
 			c.sampleCount--
-			m.addCounts(taken, usage.Counts{usage.SentBytes: uint64(frameBytes)})
+			m.samples[index].sentBytes = uint32(frameBytes)
 		}
 	}
 }
 
 // countCachedRead takes a read of Server.ReadCached, which has no frames.
 func (l *meterList) countCachedRead(user uint32, keys [][]byte, items []kv.Item) {
-	if len(keys) == 0 {
-		return
-	}
 	for _, m := range *l {
-		if m.countdown--; m.countdown > 0 {
+		if added := (sample{weight: m.drawWeight(user, 0), user: user, hasKey: true}); added.weight > 0 && len(keys) > 0 {
+			for index, item := range items {
+				added.receivedBytes += uint32(len(keys[index]))
+				added.sentBytes += uint32(len(item.Data))
+			}
+			m.appendSample(added, string(keys[0]))
+		}
+	}
+}
+
+func (m *meter) summarizeSamples() usage.Report {
+	query, remainingKeys := m.query, string(m.keyBytes)
+	users, prefixes := usage.Table{Order: query.Order}, usage.Table{Order: query.Order}
+	for _, taken := range m.samples {
+		key, weight := remainingKeys[:taken.keySize], uint64(taken.weight)
+		if remainingKeys = remainingKeys[taken.keySize:]; !strings.HasPrefix(key, query.Prefix) {
 			continue
 		}
-		if taken, isSelected := m.selectSample(m.advanceSample(), user, string(keys[0]), true); isSelected {
-			counts := usage.Counts{usage.Requests: 1}
-			for index, item := range items {
-				counts[usage.ReceivedBytes] += uint64(len(keys[index]))
-				counts[usage.SentBytes] += uint64(len(item.Data))
-			}
-			m.addCounts(taken, counts)
+		counts := usage.Counts{usage.Requests: weight, usage.ReceivedBytes: weight * uint64(taken.receivedBytes), usage.SentBytes: weight * uint64(taken.sentBytes)}
+		if taken.isCommit {
+			counts[usage.Commits] = weight
+		}
+		users.Add(formatUser(taken.user), taken.user, counts)
+		if taken.hasKey {
+			prefixes.Add(cutPrefix(key, len(query.Prefix), int(query.Depth)), taken.user, counts)
 		}
 	}
-}
-
-// advanceSample returns the weight of the sample that is due. The gaps are random, so that they match no client's period.
-func (m *meter) advanceSample() (weight uint64) {
-	weight = 1 << (m.sampleCount / samplesPerInterval)
-	m.sampleCount++
-	m.countdown = 1 + m.random.Uint64N(2<<(m.sampleCount/samplesPerInterval)-1)
-	return weight
-}
-
-// selectSample applies the query's filters. The sample's prefix aliases key.
-func (m *meter) selectSample(weight uint64, user uint32, key string, hasKey bool) (taken sample, isSelected bool) {
-	query := m.query
-	if query.User != usage.SeveralUsers && query.User != user || !strings.HasPrefix(key, query.Prefix) {
-		return sample{}, false
-	}
-	return sample{weight: weight, user: user, prefix: cutPrefix(key, len(query.Prefix), int(query.Depth)), hasKey: hasKey}, true
+	return usage.Report{Users: users.TakeSummary(), Keys: prefixes.TakeSummary(), AnsweredBrokers: []string{""}}
 }
 
 // cutPrefix returns key up to the depth-th separator from start on, or up to its last one. A key without '/' has ':', as in Redis.
@@ -149,14 +171,4 @@ func cutPrefix(key string, start, depth int) string {
 		start += strings.IndexByte(key[start:], separator) + 1
 	}
 	return key[:start]
-}
-
-func (m *meter) addCounts(taken sample, counts usage.Counts) {
-	for metric := range counts {
-		counts[metric] *= taken.weight
-	}
-	m.users.Add(formatUser(taken.user), taken.user, counts)
-	if taken.hasKey {
-		m.keys.Add(taken.prefix, taken.user, counts)
-	}
 }

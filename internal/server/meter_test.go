@@ -55,9 +55,9 @@ func TestMeterEstimatesPeriodicLoadFromFewSamples(t *testing.T) {
 		h.deliverFrame(client, frames[index%len(frames)])
 		h.deliverFrame(child, readFrame)
 	}
-	summary, actual := m.keys.TakeSummary(), h.server.usage.copyTotals()["0"]
-	if len(summary.Rows) != 2 || m.sampleCount > requestCount/40 || len(m.unanswered) > 0 {
-		t.Fatalf("%d samples gave %+v, and %d are unanswered", m.sampleCount, summary, len(m.unanswered))
+	summary, actual := m.summarizeSamples().Keys, h.server.usage.copyTotals()["0"]
+	if len(summary.Rows) != 2 || len(m.samples) > requestCount/40 || len(m.unanswered) > 0 {
+		t.Fatalf("%d samples gave %+v, and %d are unanswered", len(m.samples), summary, len(m.unanswered))
 	}
 	for name, pair := range map[string][2]uint64{
 		"a/1/":           {summary.Rows[0].Counts[usage.Requests], requestCount * 3 / 4},
@@ -81,10 +81,10 @@ func BenchmarkMeter(b *testing.B) {
 		b.Run(fmt.Sprint(requestsPerWindow), func(b *testing.B) {
 			h := newTestHost(new(transport.Loop).Now, Options{})
 			h.isCached = true
-			client, m := h.connectPeer(event.Peer{Role: event.RoleLocal}), new(meter)
+			client, m := h.connectPeer(event.Peer{Role: event.RoleLocal}), &meter{query: new(wire.UsageQuery)}
 			for index, remainingCount := 0, 0; b.Loop(); index, remainingCount = index+1, remainingCount-1 {
 				if remainingCount == 0 && requestsPerWindow > 0 {
-					m.keys.TakeSummary()
+					m.summarizeSamples()
 					m, remainingCount = h.startMeter(uint64(index)), requestsPerWindow
 				}
 				h.deliverFrame(client, frames[index%len(frames)])

@@ -181,9 +181,10 @@ func (c *Cluster) startMembers(topology *config.Cluster) {
 		mustSucceed(err)
 		// The node subscribes first, so that its work time delays what the frontends post.
 		n.Replica.Subscribe(n)
+		group := new(server.Group)
 		for range frontendCount {
 			frontendLoop := n.Process.NewLoop()
-			frontendLoop.Listen(event.ServiceStore, frontend.New(frontendLoop, n.Replica, server.Options{Logger: replicaConfig.Logger}, c.newRandom()).Accept)
+			frontendLoop.Listen(event.ServiceStore, frontend.New(frontendLoop, n.Replica, server.Options{Logger: replicaConfig.Logger, Group: group}, c.newRandom()).Accept)
 		}
 		loop.Listen(event.ServicePeer, n.Replica.AcceptPeer)
 		loop.Post(n.Replica.Start)
