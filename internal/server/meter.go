@@ -14,8 +14,9 @@ import (
 const (
 	// maxMeterCount bounds the concurrent measurements of a broker. It does not answer a further one.
 	maxMeterCount = 4
-	// A sampler doubles its interval after each samplesPerInterval samples, so time and memory are logarithmic in the requests.
-	samplesPerInterval = 512
+	// A sampler takes the first rampSampleCount requests, and soon one in baseInterval, since a sample costs a leaf 4% of a request.
+	// The interval doubles after each samplesPerInterval samples, so time and memory are logarithmic in the requests.
+	rampSampleCount, baseInterval, samplesPerInterval = 16, 8, 512
 	// Requests from minLargeRequestBytes on have their own sampler, since a few of those can be most of the bytes.
 	minLargeRequestBytes = 16 << 10
 )
@@ -23,8 +24,11 @@ const (
 // meter estimates the usage of a broker's clients during the window of one wire.UsageQuery.
 // A leaf's CPU caches are cold at each request, so the meter only appends samples, and summarizes them at the end. See journal/top.md.
 type meter struct {
-	query        *wire.UsageQuery
+	// user is query.User, in the cache line of the samplers.
+	user         uint32
 	small, large sampler
+	query        *wire.UsageQuery
+	random       rand.PCG
 	samples      []sample
 	// keyBytes holds the samples' keys, in order.
 	keyBytes []byte
@@ -44,36 +48,34 @@ type sample struct {
 	hasKey, isCommit                  bool
 }
 
-// sampler selects requests at random gaps, which match no client's period.
+// sampler selects requests at random gaps, which match no client's period. A sample stands for itself
+// and the gap after it, so the weights add up to the exact number of requests.
 type sampler struct {
-	random                 rand.PCG
 	skipCount, sampleCount uint32
+	lastSampleIndex        int // in meter.samples
 }
 
-// drawWeight returns the number of requests that this one stands for, or zero.
-func (s *sampler) drawWeight() uint32 {
-	if s.skipCount > 0 {
-		s.skipCount--
-		return 0
+func (s *sampler) getMeanInterval() uint64 {
+	switch {
+	case s.sampleCount < rampSampleCount:
+		return 1
+	case s.sampleCount < 2*rampSampleCount:
+		return baseInterval / 2
+	default:
+		return baseInterval << (s.sampleCount / samplesPerInterval)
 	}
-	return s.startGap()
-}
-
-func (s *sampler) startGap() (weight uint32) {
-	weight = 1 << (s.sampleCount / samplesPerInterval)
-	if s.sampleCount++; s.sampleCount >= samplesPerInterval {
-		s.skipCount = uint32(s.random.Uint64() % (2<<(s.sampleCount/samplesPerInterval) - 1))
-	}
-	return weight
 }
 
 // meterList holds a server's running meters. It is empty unless an administrator is measuring.
 type meterList []*meter
 
 func (l *meterList) startMeter(loop event.Loop, seed uint64, query *wire.UsageQuery, done func(usage.Report)) {
-	m := &meter{query: query, unanswered: map[requestKey]int{}}
-	m.small.random.Seed(seed, uint64(loop.Now()))
-	m.large.random = m.small.random
+	const typicalSampleCount, typicalKeyBytes = 64, 32
+	m := &meter{
+		user: query.User, query: query, unanswered: map[requestKey]int{},
+		samples: make([]sample, 0, typicalSampleCount), keyBytes: make([]byte, 0, typicalSampleCount*typicalKeyBytes),
+	}
+	m.random.Seed(seed, uint64(loop.Now()))
 	*l = append(*l, m)
 	loop.NewTimer(func() {
 		*l = slices.DeleteFunc(*l, func(other *meter) bool { return other == m })
@@ -84,38 +86,46 @@ func (l *meterList) startMeter(loop event.Loop, seed uint64, query *wire.UsageQu
 	}).Reset(query.Window)
 }
 
-// drawWeight is sampler.drawWeight for the users that the query selects.
-func (m *meter) drawWeight(user uint32, requestBytes int) uint32 {
-	if m.query.User != usage.SeveralUsers && m.query.User != user {
-		return 0
-	} else if requestBytes >= minLargeRequestBytes {
-		return m.large.drawWeight()
+// selectRequest returns nil unless the request is due as a sample, and then its sampler.
+func (m *meter) selectRequest(user uint32, requestBytes int) *sampler {
+	s := &m.small
+	if requestBytes >= minLargeRequestBytes {
+		s = &m.large
 	}
-	return m.small.drawWeight()
+	if m.user != usage.SeveralUsers && m.user != user {
+		return nil
+	} else if s.skipCount > 0 {
+		s.skipCount--
+		return nil
+	}
+	return s
 }
 
-func (m *meter) appendSample(added sample, key string) {
+func (m *meter) appendSample(s *sampler, added sample, key string) {
+	s.skipCount, s.sampleCount, s.lastSampleIndex = uint32(m.random.Uint64()%(2*s.getMeanInterval()-1)), s.sampleCount+1, len(m.samples)
 	key = key[:min(len(key), usage.MaxNameBytes)]
-	added.keySize = uint32(len(key))
+	added.weight, added.keySize = 1+s.skipCount, uint32(len(key))
 	m.samples, m.keyBytes = append(m.samples, added), append(m.keyBytes, key...)
 }
 
 func (l *meterList) countRequest(c *connection, messageType wire.Type, id uint64, body []byte, frameBytes int) {
 	for _, m := range *l {
-		weight := m.drawWeight(c.user, frameBytes)
-		if weight == 0 {
-			continue
+		if s := m.selectRequest(c.user, frameBytes); s != nil {
+			m.sampleRequest(s, c, messageType, id, body, frameBytes)
 		}
-		// These have no reply, and a Withdraw has the ID of another request.
-		if messageType != wire.TypeWithdraw && messageType != wire.TypeUnpin {
-			unansweredCount := len(m.unanswered)
-			m.unanswered[requestKey{c, id}] = len(m.samples)
-			c.sampleCount += len(m.unanswered) - unansweredCount
-		}
-		key, hasKey := wire.PeekFirstKey(messageType, body)
-		isCommit := messageType == wire.TypeCommit || messageType == wire.TypeFence
-		m.appendSample(sample{weight: weight, user: c.user, receivedBytes: uint32(frameBytes), hasKey: hasKey, isCommit: isCommit}, key)
 	}
+}
+
+func (m *meter) sampleRequest(s *sampler, c *connection, messageType wire.Type, id uint64, body []byte, frameBytes int) {
+	// These have no reply, and a Withdraw has the ID of another request.
+	if messageType != wire.TypeWithdraw && messageType != wire.TypeUnpin {
+		unansweredCount := len(m.unanswered)
+		m.unanswered[requestKey{c, id}] = len(m.samples)
+		c.sampleCount += len(m.unanswered) - unansweredCount
+	}
+	key, hasKey := wire.PeekFirstKey(messageType, body)
+	isCommit := messageType == wire.TypeCommit || messageType == wire.TypeFence
+	m.appendSample(s, sample{user: c.user, receivedBytes: uint32(frameBytes), hasKey: hasKey, isCommit: isCommit}, key)
 }
 
 func (l *meterList) countReply(c *connection, id uint64, frameBytes int) {
@@ -130,18 +140,27 @@ func (l *meterList) countReply(c *connection, id uint64, frameBytes int) {
 
 // countCachedRead takes a read of Server.ReadCached, which has no frames.
 func (l *meterList) countCachedRead(user uint32, keys [][]byte, items []kv.Item) {
+	if len(keys) == 0 {
+		return
+	}
 	for _, m := range *l {
-		if added := (sample{weight: m.drawWeight(user, 0), user: user, hasKey: true}); added.weight > 0 && len(keys) > 0 {
+		if s := m.selectRequest(user, 0); s != nil {
+			added := sample{user: user, hasKey: true}
 			for index, item := range items {
 				added.receivedBytes += uint32(len(keys[index]))
 				added.sentBytes += uint32(len(item.Data))
 			}
-			m.appendSample(added, string(keys[0]))
+			m.appendSample(s, added, string(keys[0]))
 		}
 	}
 }
 
 func (m *meter) summarizeSamples() usage.Report {
+	for _, s := range []sampler{m.small, m.large} {
+		if s.skipCount > 0 {
+			m.samples[s.lastSampleIndex].weight -= s.skipCount
+		}
+	}
 	query, remainingKeys := m.query, string(m.keyBytes)
 	users, prefixes := usage.Table{Order: query.Order}, usage.Table{Order: query.Order}
 	for _, taken := range m.samples {

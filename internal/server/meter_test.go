@@ -56,7 +56,7 @@ func TestMeterEstimatesPeriodicLoadFromFewSamples(t *testing.T) {
 		h.deliverFrame(child, readFrame)
 	}
 	summary, actual := m.summarizeSamples().Keys, h.server.usage.copyTotals()["0"]
-	if len(summary.Rows) != 2 || len(m.samples) > requestCount/40 || len(m.unanswered) > 0 {
+	if len(summary.Rows) != 2 || summary.Total[usage.Requests] != requestCount || len(m.samples) > requestCount/40 || len(m.unanswered) > 0 {
 		t.Fatalf("%d samples gave %+v, and %d are unanswered", len(m.samples), summary, len(m.unanswered))
 	}
 	for name, pair := range map[string][2]uint64{
