@@ -238,6 +238,8 @@ linters:
           files: ["**/internal/node/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/platform/release
+            - holloway.example/rootcast/internal/model/usage
             - holloway.example/rootcast/internal/node/rosterfile
             - holloway.example/rootcast/internal/platform/poll
             - holloway.example/rootcast/internal/platform/budget
@@ -272,6 +274,7 @@ linters:
           files: ["**/internal/cli/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/model/usage
             - holloway.example/rootcast/internal/model/admin$
             - holloway.example/rootcast/client
             - holloway.example/rootcast/internal/client/adminclient

@@ -35,10 +35,10 @@ func (w *testWorld) startUsageTree() map[string]*simulated.Process {
 }
 
 // measureUsage calls sendRequests during a window of one second.
-func (w *testWorld) measureUsage(query wire.UsageQuery, sendRequests func()) (result *survey.UsageResult) {
+func (w *testWorld) measureUsage(query usage.Query, sendRequests func()) (result *survey.UsageResult) {
 	query.Window = time.Second
 	loop := w.NewProcess(event.Peer{Role: event.RoleAdmin, Name: "admin"}).NewLoop()
-	survey.CollectUsage(loop, listEndpoints("member1", "member2"), w.Random.Uint64()|1, &query, 2*time.Second, func(r *survey.UsageResult) { result = r })
+	survey.CollectUsage(loop, listEndpoints("member1", "member2"), w.Random.Uint64()|1, query, 2*time.Second, func(r *survey.UsageResult) { result = r })
 	w.Run(100 * time.Millisecond)
 	sendRequests()
 	w.RunUntil(testTimeout, func() bool { return result != nil })
@@ -65,15 +65,15 @@ func TestUsageCountsEachRequestOnceAtItsBroker(t *testing.T) {
 		other.sendRead(atLeast(0), "config/key")
 	}
 	sendRequests()
-	result := w.measureUsage(wire.UsageQuery{Depth: 2, User: usage.SeveralUsers}, sendRequests)
+	result := w.measureUsage(usage.Query{Depth: 2, User: usage.SeveralUsers}, sendRequests)
 	if users, keys := describeRows(result.Users), describeRows(result.Keys); keys != "job/1/=4@leaf1/3 config/=1@other/1" || !strings.HasPrefix(users, "0=5@") ||
 		!result.IsFinal || len(result.AnsweredBrokers) != 5 || result.Keys.Total[usage.SentBytes] == 0 {
 		t.Errorf("users are %q and keys %q in %+v", users, keys, result)
 	}
-	if keys := describeRows(w.measureUsage(wire.UsageQuery{Prefix: "job/1/", Depth: 1}, sendRequests).Keys); keys != "job/1/0/=4@leaf1/3" {
+	if keys := describeRows(w.measureUsage(usage.Query{Prefix: "job/1/", Depth: 1}, sendRequests).Keys); keys != "job/1/0/=4@leaf1/3" {
 		t.Errorf("the keys under a prefix are %q", keys)
 	}
-	if keys := describeRows(w.measureUsage(wire.UsageQuery{User: 7}, sendRequests).Keys); keys != "" {
+	if keys := describeRows(w.measureUsage(usage.Query{User: 7}, sendRequests).Keys); keys != "" {
 		t.Errorf("the keys of another user are %q", keys)
 	}
 }
@@ -85,7 +85,7 @@ func TestSilentOrOutdatedBrokerCostsNoOtherUsage(t *testing.T) {
 	outdated.conn.Send(outdated.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion, Subscribe: true}))
 	w.Run(10 * time.Millisecond)
 	processes["leaf2"].SetPaused(true)
-	result := w.measureUsage(wire.UsageQuery{Depth: 1}, func() { leaf.sendRead(atLeast(0), "a/key") })
+	result := w.measureUsage(usage.Query{Depth: 1}, func() { leaf.sendRead(atLeast(0), "a/key") })
 	if result.IsFinal || describeRows(result.Keys) != "a/=1@leaf1/1" || fmt.Sprint(result.AnsweredBrokers, result.OutdatedBrokers) != "[leaf1 middle other top] [outdated]" {
 		t.Errorf("the result is %+v", result)
 	}
@@ -100,7 +100,7 @@ func TestBrokerWithTwoParentsIsMeasuredOnce(t *testing.T) {
 	var results []*survey.UsageResult
 	loop := w.NewProcess(event.Peer{Role: event.RoleAdmin, Name: "admin"}).NewLoop()
 	for range 2 {
-		survey.CollectUsage(loop, listEndpoints("member1"), 1, &wire.UsageQuery{Window: time.Second}, testTimeout, func(r *survey.UsageResult) { results = append(results, r) })
+		survey.CollectUsage(loop, listEndpoints("member1"), 1, usage.Query{Window: time.Second}, testTimeout, func(r *survey.UsageResult) { results = append(results, r) })
 	}
 	if !w.RunUntil(testTimeout, func() bool { return len(results) == 2 }) || len(results[0].AnsweredBrokers) != 0 || len(results[1].AnsweredBrokers) != 4 {
 		t.Errorf("the results of one query ID are %+v, expected an empty one and one of 4 brokers", results)
@@ -113,7 +113,9 @@ func TestClientCannotQueryUsage(t *testing.T) {
 	for _, address := range []string{"top", "member1"} {
 		c := w.connect(address)
 		c.send(&wire.UsageQuery{Window: time.Second})
-		c.expectError(0, kv.CodeInvalidArgument)
+		if err := c.receive(0, new(wire.UsageReport)); kv.CodeOf(err) != kv.CodeInvalidArgument {
+			t.Errorf("%s answered a client's query with error %v", address, err)
+		}
 	}
 }
 

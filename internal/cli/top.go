@@ -2,22 +2,17 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/broker/survey"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/usage"
-	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/node"
 	"holloway.example/rootcast/internal/node/config"
-	"holloway.example/rootcast/internal/platform/event"
-	"holloway.example/rootcast/internal/platform/transport"
 )
 
 const (
@@ -59,7 +54,7 @@ The output names the brokers that were not measured. It needs no majority.`,
 			if err != nil {
 				return err
 			}
-			result, err := f.collectUsage(command.Context(), cluster, query)
+			result, err := node.MeasureUsage(command.Context(), cluster, cmp.Or(f.credentialsFile, findDefaultCredentials(f.clusterFile)), *query, f.timeout)
 			if err != nil {
 				return err
 			}
@@ -86,50 +81,21 @@ The output names the brokers that were not measured. It needs no majority.`,
 	return command
 }
 
-func (f *topFlags) buildQuery() (query *wire.UsageQuery, err error) {
+func (f *topFlags) buildQuery() (query *usage.Query, err error) {
 	order := slices.Index(metricNames, f.order)
 	switch {
 	case order < 0:
 		return nil, fmt.Errorf("--sort is %q: expected one of %s", f.order, strings.Join(metricNames, ", "))
-	case f.window < minTopWindow || f.window > wire.MaxUsageWindow:
-		return nil, fmt.Errorf("--duration is %s: expected %s to %s", f.window, minTopWindow, wire.MaxUsageWindow)
+	case f.window < minTopWindow || f.window > usage.MaxWindow:
+		return nil, fmt.Errorf("--duration is %s: expected %s to %s", f.window, minTopWindow, usage.MaxWindow)
 	case f.depth < 0 || f.depth > maxTopDepth:
 		return nil, fmt.Errorf("--depth is %d: expected 0 to %d", f.depth, maxTopDepth)
 	case f.rowLimit < 1 || f.rowLimit > usage.MaxRowCount:
 		return nil, fmt.Errorf("--limit is %d: expected 1 to %d", f.rowLimit, usage.MaxRowCount)
 	}
-	query = &wire.UsageQuery{Window: f.window, Prefix: f.prefix, Depth: uint8(f.depth), Order: usage.Metric(order), User: usage.SeveralUsers}
+	query = &usage.Query{Window: f.window, Prefix: f.prefix, Depth: uint8(f.depth), Order: usage.Metric(order), User: usage.SeveralUsers}
 	if f.user != "" {
 		query.User, err = resolveUser(f.user)
 	}
 	return query, cmp.Or(err, validateTimeout(f.timeout), kv.CheckLimit("size of --prefix in bytes", len(f.prefix), usage.MaxNameBytes))
-}
-
-func (f *topFlags) collectUsage(ctx context.Context, cluster *config.Cluster, query *wire.UsageQuery) (*survey.UsageResult, error) {
-	path := cmp.Or(f.credentialsFile, findDefaultCredentials(f.clusterFile))
-	loaded, err := cluster.LoadCredentials(path)
-	if err != nil {
-		return nil, err
-	} else if loaded.Identity.Role != event.RoleAdmin {
-		return nil, kv.Errorf(kv.CodePermissionDenied, "credentials %q have role %q, expected %q", path, loaded.Identity.Role, event.RoleAdmin)
-	}
-	loop, err := transport.NewLoop(transport.NewAuthenticator(loaded, 0), transport.DefaultLimits())
-	if err != nil {
-		return nil, err
-	}
-	defer loop.Close()
-	var members []event.Endpoint
-	for _, member := range cluster.Members {
-		members = append(members, event.Endpoint{Name: member.Name, Address: member.Address, Service: event.ServiceStore})
-	}
-	results := make(chan *survey.UsageResult, 1)
-	loop.Post(func() {
-		survey.CollectUsage(loop, members, rand.Uint64()|1, query, f.window+f.timeout, func(result *survey.UsageResult) { results <- result })
-	})
-	select {
-	case result := <-results:
-		return result, nil
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
 }

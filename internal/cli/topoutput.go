@@ -12,7 +12,6 @@ import (
 
 	"holloway.example/rootcast/internal/broker/survey"
 	"holloway.example/rootcast/internal/model/usage"
-	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/node/config"
 )
 
@@ -50,7 +49,7 @@ type usageRowJSON struct {
 	name string
 }
 
-func convertUsage(cluster *config.Cluster, query *wire.UsageQuery, result *survey.UsageResult, rowLimit int) topOutput {
+func convertUsage(cluster *config.Cluster, query *usage.Query, result *survey.UsageResult, rowLimit int) topOutput {
 	seconds := query.Window.Seconds()
 	output := topOutput{
 		DurationSeconds: seconds, Order: metricNames[query.Order], Total: computeRates(result.Users.Total, seconds),

@@ -83,6 +83,11 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 		c.send(id, wire.NewError(kv.Errorf(kv.CodeUnavailable, "the server has no root yet")))
 		return nil
 	}
+	return s.dispatchStoreRequest(c, messageType, id, body)
+}
+
+// dispatchStoreRequest takes the messages that need a root.
+func (s *Server) dispatchStoreRequest(c *connection, messageType wire.Type, id uint64, body []byte) error {
 	switch messageType {
 	case wire.TypeRead:
 		return s.reads.handleRead(c, id, body)

@@ -22,7 +22,7 @@ type UsageResult struct {
 // usageCollection sends one query to every member, on connections of its own.
 type usageCollection struct {
 	id           uint64
-	query        *wire.UsageQuery
+	query        wire.UsageQuery
 	merger       *usage.Merger
 	memberErrors map[string]error
 	conns        []event.Conn
@@ -33,8 +33,8 @@ type usageCollection struct {
 }
 
 // CollectUsage calls done once every member has answered or failed, or after timeout. id is random and not zero. It runs on loop.
-func CollectUsage(loop event.Loop, members []event.Endpoint, id uint64, query *wire.UsageQuery, timeout time.Duration, done func(*UsageResult)) {
-	c := &usageCollection{id: id, query: query, merger: usage.NewMerger(query.Order), memberErrors: map[string]error{}, done: done, openCount: len(members)}
+func CollectUsage(loop event.Loop, members []event.Endpoint, id uint64, query usage.Query, timeout time.Duration, done func(*UsageResult)) {
+	c := &usageCollection{id: id, query: wire.UsageQuery(query), merger: usage.NewMerger(query.Order), memberErrors: map[string]error{}, done: done, openCount: len(members)}
 	c.timer = loop.NewTimer(c.finish)
 	c.timer.Reset(timeout)
 	for _, member := range members {
@@ -70,7 +70,7 @@ func (h *usageHandler) HandleFrame(frame []byte) {
 		if welcome.Revision < wire.RevisionCapacity {
 			h.HandleClose(errMemberOutdated)
 		} else {
-			h.conn.Send(codec.AppendFrame(nil, c.id, c.query))
+			h.conn.Send(codec.AppendFrame(nil, c.id, &c.query))
 		}
 	case messageType == wire.TypeUsageReport && codec.Parse(body, &report) == nil:
 		report.NameSender(h.memberName)

@@ -7,6 +7,7 @@ import (
 
 	"holloway.example/rootcast/internal/broker/upstream"
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/usage"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 )
@@ -62,7 +63,7 @@ func (l *WaitLister) startNextListing() {
 	}
 	listing := l.queue[0]
 	l.queue = slices.Delete(l.queue, 0, 1)
-	CollectUsage(l.Loop, l.Upstream.ListMembers(), l.Random.Uint64()|1, &wire.UsageQuery{Prefix: listing.prefix}, waitListingTimeout, func(result *UsageResult) {
+	CollectUsage(l.Loop, l.Upstream.ListMembers(), l.Random.Uint64()|1, usage.Query{Prefix: listing.prefix}, waitListingTimeout, func(result *UsageResult) {
 		l.Loop.NewTimer(l.startNextListing).Reset(waitListingInterval)
 		for _, done := range listing.callbacks {
 			done(&result.UsageReport, nil)

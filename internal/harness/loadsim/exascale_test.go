@@ -10,7 +10,6 @@ import (
 
 	"holloway.example/rootcast/internal/broker/survey"
 	"holloway.example/rootcast/internal/model/usage"
-	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/event/simulated"
 )
@@ -67,7 +66,7 @@ func BenchmarkExascaleTop(b *testing.B) {
 			members = append(members, event.Endpoint{Name: member.Name, Address: member.Name, Service: event.ServiceStore})
 		}
 		var result *survey.UsageResult
-		loop, query := c.newNode(event.RoleAdmin, "admin").Process.NewLoop(), &wire.UsageQuery{Window: time.Second, Depth: 2, User: usage.SeveralUsers}
+		loop, query := c.newNode(event.RoleAdmin, "admin").Process.NewLoop(), usage.Query{Window: time.Second, Depth: 2, User: usage.SeveralUsers}
 		startTime, startCount := c.Now(), c.load.requestCount
 		survey.CollectUsage(loop, members, 1, query, 2*query.Window, func(collected *survey.UsageResult) { result = collected })
 		c.RunUntil(3*query.Window, func() bool { return result != nil })

@@ -1,5 +1,22 @@
 package usage
 
+import "time"
+
+// MaxWindow bounds Query.Window.
+const MaxWindow = time.Minute
+
+// Query selects what a Report counts.
+type Query struct {
+	// Window is the time for which each broker measures its clients' requests. Zero asks for their awaited keys instead.
+	Window time.Duration
+	// Prefix selects the keys that start with it. Depth is the number of further components in a row's name.
+	Prefix string
+	Depth  uint8
+	Order  Metric
+	// User selects one Unix user, unless it is SeveralUsers.
+	User uint32
+}
+
 // Report describes a set of brokers.
 type Report struct {
 	// Users has a row for each user, whose Name is the decimal ID. Keys has rows of prefixes, or of awaited keys.

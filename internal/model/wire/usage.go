@@ -7,25 +7,12 @@ import (
 	"holloway.example/rootcast/internal/model/usage"
 )
 
-const (
-	// MaxUsageWindow bounds UsageQuery.Window.
-	MaxUsageWindow = time.Minute
-	// maxReportedBrokers is above the brokers of any cluster file.
-	maxReportedBrokers = 1 << 18
-)
+// maxReportedBrokers is above the brokers of any cluster file.
+const maxReportedBrokers = 1 << 18
 
 // UsageQuery asks a node of RevisionCapacity about the clients of all brokers below it. Its frame ID is random, and the same at
 // every hop, so that a broker with two parents counts once. UsageReport frames with that ID answer it, and their contents add up.
-type UsageQuery struct {
-	// Window is the time for which each broker measures its clients' requests. Zero asks for their awaited keys instead.
-	Window time.Duration
-	// Prefix selects the keys that start with it. Depth is the number of further components in a row's name.
-	Prefix string
-	Depth  uint8
-	Order  usage.Metric
-	// User selects one Unix user, unless it is usage.SeveralUsers.
-	User uint32
-}
+type UsageQuery usage.Query
 
 // Type implements Message.
 func (*UsageQuery) Type() Type { return TypeUsageQuery }
@@ -37,7 +24,7 @@ func (m *UsageQuery) Code(c *Codec) {
 	Uint(c, &m.Depth)
 	Uint(c, &m.Order)
 	Uint(c, &m.User)
-	if c.isDecoding && (m.Order >= usage.MetricCount || m.Window > MaxUsageWindow) {
+	if c.isDecoding && (m.Order >= usage.MetricCount || m.Window > usage.MaxWindow) {
 		c.fail()
 	}
 }
