@@ -39,7 +39,7 @@ func newTopCommand() *cobra.Command {
 		Short: "Show the busiest users and prefixes of all brokers",
 		Long: `Make every broker measure its clients' requests for --duration, and show the
 busiest users and key prefixes, as rates a second. A request counts for the
-prefix of its first key. A busy broker samples, so its figures are estimates.
+prefix of its first key. Brokers sample, so the rows are estimates.
 The output names the brokers that were not measured. It needs no majority.`,
 		Example: `  rootcast top
   rootcast top --sort sent --user alice
