@@ -200,7 +200,6 @@ func (n *connection) RoundTrip(_ context.Context, request wire.Request, reply wi
 	c := n.client
 	switch request := request.(type) {
 	case *wire.List:
-		c.isArriving = false
 		if c.maxPageEntries > 0 {
 			request.MaxEntries = min(cmp.Or(request.MaxEntries, c.maxPageEntries), c.maxPageEntries)
 		}
@@ -208,6 +207,9 @@ func (n *connection) RoundTrip(_ context.Context, request wire.Request, reply wi
 		c.isArriving, request.IsProvisional = true, request.Ticket%provisionalRatio == 0
 	}
 	err := n.exchangeFrames(request, reply)
+	if arrival, isArrival := reply.(*wire.ArriveReply); isArrival && err == nil && arrival.Outcome == wire.BarrierReleased {
+		c.isArriving = false // An allgather now reads its values, which cancelsArrivals must not end.
+	}
 	if err != nil {
 		c.schedule.logger.Debug("attempt failed", "client", c.name, "broker", n.brokerName, "error", err)
 		c.schedule.countRateRefusal(err)
