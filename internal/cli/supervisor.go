@@ -77,13 +77,10 @@ func superviseProgram(argv []string, control controlSocket) (exit proctree.Exit,
 	program.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	_, exited, err := tree.Start(program)
+	// The program stays in the caller's process group, and so keeps the terminal. A signal that stops or kills that group must not reach the supervisor.
+	exited, err := tree.StartAndLeaveGroup(program)
 	if err != nil {
 		return exit, err
-	}
-	// The program stays in the caller's process group, and so keeps the terminal. A signal that stops or kills that group must not reach the supervisor.
-	if err := proctree.LeaveGroup(); err != nil {
-		return exit, fmt.Errorf("create the supervisor's process group: %w", err)
 	}
 	var isPreempted atomic.Bool
 	go applyCommands(control, tree, termination, &isPreempted)

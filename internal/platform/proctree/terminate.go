@@ -3,6 +3,8 @@ package proctree
 import (
 	"context"
 	"errors"
+	"os"
+	"os/exec"
 	"os/signal"
 	"syscall"
 	"time"
@@ -15,7 +17,7 @@ import (
 // when no process is left that the caller is permitted to signal. Start fails afterwards.
 //
 // A process that is created after the SIGTERM, such as a step of a checkpoint, gets only SIGKILL.
-// The processes are stopped for a moment. If they share a group with others, the caller must keep it from becoming orphaned: see LeaveGroup.
+// The processes are stopped for a moment. If they share a group with others, the caller must keep it from becoming orphaned: see StartAndLeaveGroup.
 func (t *Tree) Terminate(ctx context.Context) {
 	t.startMutex.Lock()
 	t.isTerminating = true
@@ -78,16 +80,26 @@ func signalTarget(target int, number syscall.Signal) (mayRemain bool) {
 	return !errors.Is(syscall.Kill(target, number), syscall.EPERM)
 }
 
-// LeaveGroup moves the caller out of the process group in which it has started its programs, so that signals to that group miss it.
+// StartAndLeaveGroup is Start for a command with SysProcAttr, which stays in the caller's process group. The caller
+// leaves that group, so that signals to the group miss it.
 //
 // The kernel sends SIGHUP to a group that becomes orphaned while a member is stopped, as during Terminate. A member's parent in
 // another group of the same session prevents that. A session leader's group is orphaned from the start, and must stay so.
-func LeaveGroup() error {
-	if sessionID, _ := unix.Getsid(0); sessionID == syscall.Getpgrp() {
-		_, err := syscall.Setsid()
-		return err
+// The caller then leaves the session, which it can do only after the start: no process can join a group of another session.
+func (t *Tree) StartAndLeaveGroup(command *exec.Cmd) (exited <-chan Exit, err error) {
+	groupID := syscall.Getpgrp()
+	if sessionID, _ := unix.Getsid(0); sessionID == groupID {
+		if _, exited, err = t.Start(command); err == nil {
+			_, err = syscall.Setsid()
+		}
+		return exited, err
 	}
-	// With "stty tostop", a background group's warning would stop it.
+	if err := syscall.Setpgid(0, 0); err != nil {
+		return nil, os.NewSyscallError("setpgid", err)
+	}
+	command.SysProcAttr.Setpgid, command.SysProcAttr.Pgid = true, groupID
+	_, exited, err = t.Start(command)
+	// With "stty tostop", a background group's warning would stop it. The command must not inherit this.
 	signal.Ignore(syscall.SIGTTOU)
-	return syscall.Setpgid(0, 0)
+	return exited, err
 }
