@@ -127,4 +127,19 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 - One run of the slow-link scenarios ended with "the members did not start", and 80 further starts did not repeat it.
 - One of six rounds of concurrent `member force-recover` commands left no leader. It was not investigated.
 - In `exchange` on 0.8.0, 62,500 ranks on each broker all failed with `overloaded`, from its memory for requests. [baselines-0.8.0.md](baselines-0.8.0.md) has the command.
-- On a busy machine, `TestLeaseRunEndsBeforeItsLease` failed after 0.3 s. Its message was not kept, and six runs alone passed.
+- `test_polled_watch_completes_batch` failed once on a busy machine, and its message was not kept. It passed beside 8, 24 and 56 busy loops on two cores, and in 24 runs with
+  random pauses of the nodes. Batches also completed with link delays above the poll's timeout, and with a paused follower. At 56 loops it took 127 s for two deadlines of 60 s and its commits, so the deadline is the first suspect.
+
+## The regression scripts of 0.4.0, on 0.9.0
+
+124 of 136 pass. None of the others is a regression:
+
+| Scripts | Why they fail |
+|---|---|
+| `barrier-id-released-early-after-upgrade`, `upgrade-aborts-resumed-barrier`, `upgrade-expires-running-listing` | They need a node of 0.3.0, [which is refused](oldest-release.md). All pass with 0.8.0 and level 7 |
+| `empty-member-adopts-replaced-stores-membership`, `broker-returns-to-replaced-store` | A restore [needs `--stopped`](store-generations.md). The first then passes. The second also expects brokers to follow a store with a minority of their file's members |
+| `one-job-evicts-all-pins` | It expects a fixed limit of 2,048 pins, which now [follows the memory](scaled-limits.md). The other job keeps its pin |
+| `open-mpi-4-second-program-fails` | The program [is refused](later-mpi-programs.md). Fails on 0.8.0 too |
+| `interrupted-force-recover-outranks-live-store`, `rollback-beside-empty-disk-loses-commit` | The fix safely refuses a step of their set-up. They fail on 0.8.0 too |
+| `redis-replies-differ-from-redis`, `redis-watch-misses-recreation` | Documented differences from Redis. They fail on 0.8.0 too |
+| `preempted-wrapper-loses-pmi` | The script expects two ranks' unbuffered output as separate lines. In 11 of 60 runs they interleaved, and the other 49 passed |
