@@ -138,7 +138,7 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 |---|---|
 | `barrier-id-released-early-after-upgrade`, `upgrade-aborts-resumed-barrier`, `upgrade-expires-running-listing` | They need a node of 0.3.0, [which is refused](oldest-release.md). All pass with 0.8.0 and level 7 |
 | `empty-member-adopts-replaced-stores-membership`, `broker-returns-to-replaced-store` | A restore [needs `--stopped`](store-generations.md). The first then passes. The second also expects brokers to follow a store with a minority of their file's members |
-| `one-job-evicts-all-pins` | It expects a fixed limit of 2,048 pins, which now [follows the memory](scaled-limits.md). The other job keeps its pin |
+| `one-job-evicts-all-pins` | It expects a fixed limit of 2,048 pins, which now [follows the memory](../docs/consistency.md#fault-model). The other job keeps its pin |
 | `open-mpi-4-second-program-fails` | The program [is refused](later-mpi-programs.md). Fails on 0.8.0 too |
 | `interrupted-force-recover-outranks-live-store`, `rollback-beside-empty-disk-loses-commit` | The fix safely refuses a step of their set-up. They fail on 0.8.0 too |
 | `redis-replies-differ-from-redis`, `redis-watch-misses-recreation` | Documented differences from Redis. They fail on 0.8.0 too |
