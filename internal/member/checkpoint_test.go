@@ -56,7 +56,8 @@ func TestCheckpointsKeepUnchangedPartsAcrossRestart(t *testing.T) {
 	// Only the head, with its deduplication records, is larger than two ranges.
 	headIndex := slices.IndexFunc(newNames, func(name string) bool { return sole.measureFiles([]string{name}) > 2*c.checkpointLogBytes })
 	runBytes := sole.measureFiles(newNames) - sole.measureFiles(newNames[headIndex:][:1])
-	if runBytes > 2*c.checkpointLogBytes || len(names)-len(newNames) < 12 || len(names) > len(firstNames)+2 {
+	// Each of the four later checkpoints may add a run to the range of the hot keys.
+	if runBytes > 2*c.checkpointLogBytes || len(names)-len(newNames) < 12 || len(names) > len(firstNames)+4 {
 		t.Fatalf("checkpoint files went from %q to %q: expected only the head and the parts with hot keys to change", firstNames, names)
 	}
 }
@@ -92,5 +93,25 @@ func TestNewerMemberListIsNotCorruption(t *testing.T) {
 	loop := c.world.NewProcess(event.Peer{Role: event.RoleMember, Name: config.Name}).NewLoop()
 	if _, err := OpenReplica(loop, config); err == nil || !strings.Contains(err.Error(), "later release") {
 		t.Fatalf("OpenReplica returned %v, expected a refusal of the member list's format", err)
+	}
+}
+
+// Each checkpoint rewrites the deduplication records, which soon outweigh a small tree.
+func TestCheckpointsAreSpacedBySizeOfTheirHead(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 0)
+	c.checkpointLogBytes = 8 << 10
+	c.startAll()
+	sole := c.waitForLeader()
+	countCheckpoints := func(commitCount int) uint64 {
+		previousCount := sole.replica.Counters().Checkpoints.Load()
+		for range commitCount / 5 {
+			sole.putMany("hot", 5)
+		}
+		return sole.replica.Counters().Checkpoints.Load() - previousCount
+	}
+	firstCount := countCheckpoints(250)
+	countCheckpoints(2000)
+	if lastCount := countCheckpoints(250); lastCount > firstCount/2 {
+		t.Errorf("250 commits caused %d checkpoints at first and %d at last, expected at most half as many", firstCount, lastCount)
 	}
 }

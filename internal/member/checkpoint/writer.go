@@ -54,6 +54,8 @@ type Writer struct {
 	isRequired bool
 	// rewrittenBytes is the data that a checkpoint had to rewrite when the log had measuredLogBytes.
 	rewrittenBytes, measuredLogBytes int64
+	// headBytes is the size of the last checkpoint's state outside the tree, which each one rewrites. Its deduplication records grow with the commit rate.
+	headBytes int64
 }
 
 // writeJob belongs to the background worker, once it has its state, except that a shortage of memory completes it from any goroutine.
@@ -63,8 +65,8 @@ type writeJob struct {
 	plan   *treefiles.Plan
 	// startLogBytes is the size of the log at the capture.
 	startLogBytes int64
-	// writtenBytes is the size of the records so far.
-	writtenBytes atomic.Int64
+	// writtenBytes is the size of the records so far, and headBytes that of those before the tree.
+	writtenBytes, headBytes atomic.Int64
 
 	mutex  sync.Mutex
 	writer *storage.CheckpointWriter
@@ -131,7 +133,7 @@ func (w *Writer) measureRewrittenBytes(logBytes int64) {
 // grows with the rewritten data, which bounds write amplification, and differs between members.
 func (w *Writer) computeThreshold() int64 {
 	leastBytes, dataBytes := w.Config.CheckpointLogBytes, int64(w.Applied.Tree.DataBytes())
-	threshold := max(leastBytes, min(dataBytes/2, largeLogFactor*leastBytes), w.rewrittenBytes/writeAmplification)
+	threshold := max(leastBytes, min(dataBytes/2+w.headBytes, largeLogFactor*leastBytes), w.rewrittenBytes/writeAmplification)
 	position := slices.IndexFunc(w.Config.Members, func(peer base.Peer) bool { return peer.Name == w.Config.Name })
 	return threshold + threshold*int64(position)/int64(4*len(w.Config.Members))
 }
@@ -160,6 +162,7 @@ func (w *Writer) StartIfDue(isPeerWriting bool, minIndex uint64) bool {
 		}
 		job.info, job.plan, job.startLogBytes = captured.DescribeCheckpoint(), w.planCheckpoint(&captured.State.Snapshot), w.Store.LogBytes()
 		job.cursor = newSweepCursor(&w.Config, captured.State, func(sweep *tree.Sweep, visit func(record []byte) error) error {
+			job.headBytes.Store(job.writtenBytes.Load())
 			return job.plan.Export(sweep, job.writer.StartPart, visit)
 		})
 		if store := w.Store; w.isRequired {
@@ -222,7 +225,7 @@ func (w *Writer) finishCheckpoint(err error) {
 		w.Logger.Info("wrote a checkpoint", "index", w.job.info.Metadata.GetIndex(), "bytes", w.Store.CheckpointBytes(),
 			"written_bytes", w.job.writtenBytes.Load())
 		w.Layout.Store(w.job.plan.Commit())
-		w.rewrittenBytes, w.measuredLogBytes, w.isRequired = 0, 0, false
+		w.rewrittenBytes, w.measuredLogBytes, w.headBytes, w.isRequired = 0, 0, w.job.headBytes.Load(), false
 	} else if !errors.Is(err, storage.ErrStaleCheckpoint) {
 		w.Logger.Error("writing a checkpoint failed", "error", err)
 		w.RetryTick = w.TickCount + base.RetryTicks
