@@ -1,6 +1,8 @@
 """Starts clusters of real processes for the Python tests, scenarios and benchmarks."""
 
 import contextlib
+import ctypes
+import errno
 import json
 import os
 import random
@@ -19,6 +21,8 @@ from typing import IO, Any, TypedDict, TypeVar
 Result = TypeVar("Result")
 
 ROOTCAST = shutil.which("rootcast") or "rootcast"
+# The number on every architecture. conda-forge's Python lacks os.pidfd_open.
+SYS_PIDFD_OPEN = 434
 
 
 class Node(TypedDict, total=False):
@@ -60,9 +64,9 @@ def get_thread_states(pid: int) -> set[str]:
 
 def wait_for_exit(pid: int, timeout_seconds: float) -> bool:
     """Return whether the last thread of a process exits within timeout_seconds. It need not be a child."""
-    try:
-        descriptor = os.pidfd_open(pid)
-    except ProcessLookupError:
+    descriptor = ctypes.CDLL(None, use_errno=True).syscall(SYS_PIDFD_OPEN, pid, 0)
+    if descriptor < 0:
+        assert ctypes.get_errno() == errno.ESRCH, f"pidfd_open({pid}): {os.strerror(ctypes.get_errno())}"
         return True
     with open(descriptor, "rb") as process, selectors.DefaultSelector() as selector:
         selector.register(process, selectors.EVENT_READ)
