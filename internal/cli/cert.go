@@ -94,17 +94,35 @@ A denial cannot be withdrawn. A later "cert issue NAME" makes a certificate that
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), denyTimeout)
 			defer cancel()
+			authority, err := adminclient.LoadWithAuthority(ctx, clusterFile)
+			if err == nil {
+				err = authority.DenyInStore(ctx, names)
+			}
 			// A denial must be possible without a majority, so this failure is no error.
-			if err := adminclient.DenyInStore(ctx, clusterFile, names, func(string) {}); err != nil {
+			if err != nil {
 				command.PrintErrf("Warning: the store has not confirmed the denial: %v\n", err)
 				return printSuccessMessage(command, "Updated only %s. The denial applies, permanently, once you copy it to the nodes and reload them.\n"+
 					"If it was a mistake, delete it from the end of that file first.", clusterFile)
 			}
-			return printSuccessMessage(command, "Updated %s and the store (names: %d). The nodes learn the denial from the store.", clusterFile, len(names))
+			outcome := "The nodes learn the denial from the store."
+			if advice := describeBrokersWithoutRoster(command.Context(), authority); advice != "" {
+				outcome = "The denial does not apply on all nodes yet. " + advice
+			}
+			return printSuccessMessage(command, "Updated %s and the store (names: %d). %s", clusterFile, len(names), outcome)
 		},
 	}
 	addClusterFlag(command, &clusterFile)
 	return command
+}
+
+// describeBrokersWithoutRoster returns what the operator must do about them, or "" if there are none.
+func describeBrokersWithoutRoster(ctx context.Context, admin *adminclient.Client) string {
+	names := admin.ListBrokersWithoutRoster(ctx)
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("Brokers that run release 0.8.0, or are below one, learn no members or denials from the store: %s.\n"+
+		"Copy the updated cluster file to every broker, and reload them.", abbreviateHostList(names))
 }
 
 func newRotationCommand(name, summary string, advanceRotation func(directory string) error) *cobra.Command {

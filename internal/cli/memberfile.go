@@ -95,8 +95,12 @@ func denyRemovedMember(ctx context.Context, command *cobra.Command, name string)
 	if err == nil && len(undenied) > 0 {
 		err = config.DenyCertificates(clusterFile, directory, undenied)
 	}
+	var authority *adminclient.Client
 	if err == nil {
-		err = adminclient.DenyInStore(ctx, clusterFile, []string{name}, func(string) {})
+		authority, err = adminclient.LoadWithAuthority(ctx, clusterFile)
+	}
+	if err == nil {
+		err = authority.DenyInStore(ctx, []string{name})
 	}
 	if err != nil {
 		return fmt.Errorf("%s is not a member, but the store does not deny its certificates yet: %w", name, err)

@@ -133,7 +133,13 @@ func checkDenialSupport(ctx context.Context, command *cobra.Command, admin *admi
 	if _, err := credentials.LoadAuthority(config.CredentialsDirectory(getClusterFile(command))); err != nil {
 		return nil, fmt.Errorf("denying a certificate needs the authority's key: %w", err)
 	}
-	return admin.ListMemberNames(ctx)
+	if memberNames, err = admin.ListMemberNames(ctx); err == nil {
+		// After the removal, a broker that knew no other member would be absent from the survey.
+		if advice := describeBrokersWithoutRoster(ctx, admin); advice != "" {
+			command.PrintErrf("This change needs one more step once it has completed. %s\n", advice)
+		}
+	}
+	return memberNames, err
 }
 
 func newMemberRemoveCommand() *cobra.Command {

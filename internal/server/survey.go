@@ -57,7 +57,7 @@ func (t *surveyTable) handleReport(c *connection, id uint64, body []byte) error 
 		own.RoundTripMicroseconds = uint64((t.loop.Now() - query.sentAt).Microseconds())
 		own.VersionLag = t.head.Version() - min(own.Version, t.head.Version())
 		if c.revision < wire.RevisionCapacity {
-			own.Release = "0.8.0 or earlier"
+			own.Release = kv.ReleaseBeforeRoster
 		}
 	}
 	query.forward(report)

@@ -75,7 +75,8 @@ func TestTopFailsWithoutMembers(t *testing.T) {
 	requireContains(t, d.runAdminCommand(75, "top"), "no member answered", "kv1")
 }
 
-func TestTopAndSurveyDuringUpgrade(t *testing.T) {
+// startMixedTree starts six brokers, of which compute2 and compute3 run the previous release.
+func startMixedTree(t *testing.T) *deployment {
 	if *previousBinary == "" {
 		t.Skip("needs -previous-binary")
 	}
@@ -87,6 +88,11 @@ func TestTopAndSurveyDuringUpgrade(t *testing.T) {
 	d.bootstrapMembers()
 	d.StartNodes(d.Nodes()...)
 	d.waitForBrokers(d.Brokers...)
+	return d
+}
+
+func TestTopAndSurveyDuringUpgrade(t *testing.T) {
+	d := startMixedTree(t)
 	background := d.startLoad(d.Brokers...)
 	d.waitForOutput(func() string { return d.runAdminCommand(0, "top", "--duration", "200ms") },
 		"measured 2 of 6 brokers", "no answer 2: compute[4,6]", "release 0.8.0 2: compute[2-3]", "load/")

@@ -93,33 +93,38 @@ func (c *Client) ListMemberNames(ctx context.Context) ([]string, error) {
 	return wire.ListNames(roster.Members), err
 }
 
-// DenyInStore makes the store deny what the cluster file denies of names. It authenticates with the authority's key, so it works without
-// a valid admin.pem. It applies no denial to the members, because the leader may be among names.
-func DenyInStore(ctx context.Context, clusterFile string, names []string, reportWait WaitReporter) error {
+// LoadWithAuthority returns a Client that authenticates with the authority's key, so it works without a valid admin.pem.
+// It applies no denial to the members, because the leader may be the subject of DenyInStore. It fails unless the store supports that call.
+func LoadWithAuthority(ctx context.Context, clusterFile string) (*Client, error) {
 	cluster, err := config.Load(clusterFile)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	authority, err := credentials.LoadAuthority(config.CredentialsDirectory(clusterFile))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	issued, err := authority.Issue(admin.AuthorityName, event.RoleAdmin, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c := New(cluster, issued)
 	if reports := c.collectReports(ctx); !slices.ContainsFunc(reports, func(report memberReport) bool { return report.err == nil }) {
-		return fmt.Errorf("no member answers (%s: %w)", reports[0].Name, reports[0].err)
+		return nil, fmt.Errorf("no member answers (%s: %w)", reports[0].Name, reports[0].err)
 	}
 	if _, err := c.ListMemberNames(ctx); err != nil {
-		return err
+		return nil, err
 	}
+	return c, nil
+}
+
+// DenyInStore makes the store deny what the cluster file denies of names. c is from LoadWithAuthority.
+func (c *Client) DenyInStore(ctx context.Context, names []string) error {
 	var request admin.DenyRequest
-	denials := cluster.ListDenials()
+	denials := c.cluster.ListDenials()
 	for _, name := range names {
 		request.Denials = append(request.Denials, wire.Denial{Name: name, MinGeneration: denials.GetMinGeneration(name)})
 	}
-	_, err = c.completeChange(ctx, request, reportWait)
+	_, err := c.completeChange(ctx, request, func(string) {})
 	return err
 }

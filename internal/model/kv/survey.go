@@ -14,6 +14,9 @@ const (
 // UnknownRelease is the release of a broker whose answer passed a node of release 0.8.0.
 const UnknownRelease = "unknown"
 
+// ReleaseBeforeRoster is the release of a broker that does not report its own.
+const ReleaseBeforeRoster = "0.8.0 or earlier"
+
 // BrokerSurvey describes every broker of the tree.
 type BrokerSurvey struct {
 	// Brokers lists the worst first: the silent, the missing, the unknown, and then the others by descending round trip.
