@@ -170,7 +170,8 @@ func (d *deployment) requireRosterCommandsRefused() {
 
 func TestDenialNamesOldBrokersDuringUpgrade(t *testing.T) {
 	d := startMixedTree(t)
-	requireContains(t, d.runAdminCommand(0, "cert", "deny", "compute6"),
+	// A leaf may start below its second relay.
+	d.waitForOutput(func() string { return d.runAdminCommand(0, "cert", "deny", "compute6") },
 		"does not apply on all nodes yet", "from the store: compute[2-4,6].", "Copy the updated cluster file to every broker")
 	requireContains(t, d.runAdminCommand(2, "member", "remove", "kv1", "--deny"), "needs one more step", "compute[2-4,6]")
 }
