@@ -8,8 +8,8 @@ import (
 const (
 	// burstQueueTime is the work that all brokers' merged commits together may queue at the members. Every handoff waits for about that long.
 	burstQueueTime = 15 * time.Millisecond
-	// A queue that has lasted for lastingBurstDuration may add lastingBurstFactor times that, since its requests would otherwise time out.
-	lastingBurstDuration, lastingBurstFactor = 5 * time.Second, 4
+	// A queue that has lasted for lastingBurstDuration, half of a fence's timeout, may add lastingBurstFactor times that.
+	lastingBurstDuration, lastingBurstFactor = 7500 * time.Millisecond, 4
 	// A BurstWindow sends its limit in maxSpacedRoundTrip at least, if one request in flight allows that.
 	maxSpacedRoundTrip = 2 * burstQueueTime
 	// A BurstWindow samples the usual latency rarely, because a burst through other brokers raises it too.
