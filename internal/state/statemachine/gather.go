@@ -29,10 +29,12 @@ func (m *Machine) releaseRound(name string, open *barrier.Round) wire.ArriveRepl
 	return event.Reply
 }
 
-// selectGatheredValues keeps one value for each rank, of a caller that counts, and reports true. If a rank has none, it keeps no value.
+// selectGatheredValues keeps one value for each rank, and reports true. If a rank has none, it keeps no value.
+// Of the callers that count, it selects the one that wrote last, since an earlier one may have died with its broker.
 func (m *Machine) selectGatheredValues(name string, open *barrier.Round) (hasValues bool) {
 	var callers []wire.Caller
 	var otherKeys []string
+	var keptKey string // of the rank before nextRank
 	nextRank := uint32(0)
 	// The values all have a TTL, so listing them takes no access to the tree.
 	for key := range m.leases.ScanKeys(name + "/") {
@@ -40,9 +42,14 @@ func (m *Machine) selectGatheredValues(name string, open *barrier.Round) (hasVal
 			callers = open.ListCallers()
 		}
 		_, caller, isValid := kv.ParseGatherKey(key)
-		if _, isCounted := slices.BinarySearch(callers, wire.Caller(caller)); isValid && isCounted && wire.Caller(caller).Rank() == nextRank {
-			nextRank++
-		} else {
+		_, isCounted := slices.BinarySearch(callers, wire.Caller(caller))
+		switch rank := wire.Caller(caller).Rank(); {
+		case isValid && isCounted && rank == nextRank:
+			keptKey, nextRank = key, nextRank+1
+		case isValid && isCounted && rank+1 == nextRank && len(otherKeys) < kv.MaxCommitOperations &&
+			m.keys.GetEditor().Item(key).Version > m.keys.GetEditor().Item(keptKey).Version:
+			keptKey, otherKeys = key, append(otherKeys, keptKey)
+		default:
 			otherKeys = append(otherKeys, key)
 		}
 	}

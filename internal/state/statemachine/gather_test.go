@@ -72,6 +72,23 @@ func TestReleasedVersionHasOnlyTheValuesOfItsCallers(t *testing.T) {
 	d.requireKeyCount(0)
 }
 
+func TestRankWithSeveralCallersGetsTheValueWrittenLast(t *testing.T) {
+	for _, tickets := range [][]uint64{{4, 5, 6}, {6, 5, 4}, {4, 6, 5}} {
+		d := newGatherDriver(t)
+		sent := wire.ArrivalSet{ID: 9, Epoch: 1, TTL: wire.MaxArrivalSetTTL}
+		for index, value := range []string{"dead", "dead", "restarted"} {
+			d.putValue(0, tickets[index], value)
+			sent.Callers = append(sent.Callers, wire.NewCaller(0, tickets[index]))
+		}
+		d.putValue(0, 7, "not arrived")
+		d.applyBatch(0, AppendArrivalSets(nil, 1, &wire.ArrivalSets{Name: testGatherBarrier, Size: 2, ArrivalSets: []wire.ArrivalSet{sent}}))
+		d.putValue(1, 5, "one")
+		values, _ := d.arrive(1, 1, 5)
+		requireEqual(t, "values", values, []string{"restarted", "one"})
+		d.requireKeyCount(0)
+	}
+}
+
 func TestRoundWithALostValueHasNoValues(t *testing.T) {
 	d := newGatherDriver(t)
 	d.putValue(1, 5, "one")
