@@ -102,7 +102,7 @@ func (a *asyncWriter) finishWrite() {
 	a.isWriting.Store(false)
 	if result == writeDurable {
 		task.write.FinishWrite(true)
-		task.worker.finishInline(task.workerTask)
+		task.worker.finishInline(task.workerTask) // The running batch calls task.done.
 	} else {
 		task.worker.resumeTask(task.workerTask)
 	}

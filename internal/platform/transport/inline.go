@@ -50,15 +50,19 @@ func (r *inlineRunner) offerTask(task inlineTask) bool {
 }
 
 // runBatches is the poller's handler on the loop's goroutine. It returns false once the loop is closed.
-func (r *inlineRunner) runBatches() bool {
+// The batch for a finished task follows at once, which saves the wakeup of a second thread.
+func (r *inlineRunner) runBatches() (isOpen bool) {
 	l := r.loop
-	l.batchMutex.Lock()
-	r.isOwnBatch = true
-	isOpen := !l.isClosing && l.runBatch()
-	r.isOwnBatch = false
-	l.batchMutex.Unlock()
-	for task, isTaken := r.startTask(); isTaken; task, isTaken = r.startTask() {
-		r.runTask(task)
+	for isBatchDue := true; isBatchDue; {
+		l.batchMutex.Lock()
+		r.isOwnBatch = true
+		isOpen = !l.isClosing && l.runBatch()
+		r.isOwnBatch = false
+		l.batchMutex.Unlock()
+		isBatchDue = false
+		for task, isTaken := r.startTask(); isTaken; task, isTaken = r.startTask() {
+			isBatchDue = r.runTask(task) || isBatchDue
+		}
 	}
 	return isOpen
 }
@@ -81,13 +85,16 @@ func (r *inlineRunner) startTask() (task inlineTask, isTaken bool) {
 	return task, true
 }
 
-func (r *inlineRunner) runTask(task inlineTask) {
+// runTask reports whether the caller must run a batch.
+func (r *inlineRunner) runTask(task inlineTask) (isBatchDue bool) {
 	if task.write == nil {
 		task.work()
-		task.worker.finishInline(task.workerTask)
-	} else if write, isDirect := task.write.PrepareWrite(); !isDirect || !r.writes.submitWrite(task, write, r.loop.poller) {
+		return task.worker.finishInline(task.workerTask)
+	}
+	if write, isDirect := task.write.PrepareWrite(); !isDirect || !r.writes.submitWrite(task, write, r.loop.poller) {
 		task.worker.resumeTask(task.workerTask)
 	}
+	return false
 }
 
 // checkProgress is the watchdog.

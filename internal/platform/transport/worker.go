@@ -61,15 +61,16 @@ func (w *worker) wakeLocked() {
 	}
 }
 
-// finishInline ends the task that the loop has run.
-func (w *worker) finishInline(task workerTask) {
+// finishInline ends the task that the loop has run. It reports whether the caller must run the posted callbacks.
+func (w *worker) finishInline(task workerTask) (isBatchDue bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if task.done != nil {
-		w.loop.Post(task.done)
+	if isBatchDue = task.done != nil && w.loop.enqueueCallback(task.done); isBatchDue {
+		w.loop.wakers.Done()
 	}
 	w.isBusy = false
 	w.wakeLocked()
+	return isBatchDue
 }
 
 // resumeTask gives the goroutine the task that the loop has not run.
