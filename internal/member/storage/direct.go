@@ -101,3 +101,13 @@ func allocatePages(byteCount int) []byte {
 	buffer := make([]byte, byteCount+pageBytes)
 	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%pageBytes:][:byteCount]
 }
+
+// overwriteRaw reports whether it has written content at the start of file, which must be memory-backed.
+// An ordinary system call would wake the runtime's monitor thread for each sync of the log.
+func overwriteRaw(file vfs.File, content []byte) bool {
+	if file.Fd() == vfs.InvalidFd {
+		return false
+	}
+	byteCount, _, errno := unix.RawSyscall6(unix.SYS_PWRITE64, file.Fd(), uintptr(unsafe.Pointer(&content[0])), uintptr(len(content)), 0, 0, 0)
+	return errno == 0 && int(byteCount) == len(content)
+}

@@ -108,7 +108,11 @@ func (w *witness) advancePosition(current position) error {
 	if w.file == nil {
 		return nil
 	}
-	if _, err := w.file.WriteAt(encodeWitness(current, w.isRevoked), 0); err != nil {
+	content := encodeWitness(current, w.isRevoked)
+	if overwriteRaw(w.file, content) {
+		return nil
+	}
+	if _, err := w.file.WriteAt(content, 0); err != nil {
 		return fmt.Errorf("updating the witness: %w", err)
 	}
 	return nil
