@@ -320,8 +320,21 @@ static rootcast_status check_gathered_keys(const struct barrier *barrier, const 
                    quote_bytes(barrier->name).text);
 }
 
+// Checks that the value of barrier's rank is from this call, or from one that it resumes, or is equal.
+static rootcast_status check_own_value(const struct barrier *barrier, const struct items *items, rootcast_bytes value) {
+  if (items->count == 0) return ROOTCAST_OK;
+  const rootcast_entry *own = &items->elements[barrier->rank].entry;
+  uint64_t ticket = strtoull(own->key.data + barrier->name.size + 1, NULL, 16) & MAX_TICKET;
+  if (ticket == barrier->ticket || ticket == barrier->new_ticket || compare_bytes(own->value, value) == 0) return ROOTCAST_OK;
+  struct barrier complete = {.printed_name = barrier->printed_name};
+  abort_barrier(&complete, "completed with the value of another call");
+  extend_error(" of rank %d", barrier->rank);
+  return ROOTCAST_BARRIER_ABORTED;
+}
+
 // Leaves result without entries if the store lost a value of the round. The name of barrier is followed by a separator.
-static rootcast_status read_gathered_values(struct barrier *barrier, rootcast_token token, rootcast_result *result) {
+static rootcast_status read_gathered_values(struct barrier *barrier, rootcast_bytes value, rootcast_token token,
+                                            rootcast_result *result) {
   struct call *call = barrier->call;
   struct freshness freshness = {MODE_EXACT, token.version, 0};
   struct items items = {0};
@@ -329,6 +342,7 @@ static rootcast_status read_gathered_values(struct barrier *barrier, rootcast_to
   rootcast_status status = list_items(call, freshness, prefix, 0, &(struct cursor){0}, &items);
   if (status == ROOTCAST_OK) status = check_gathered_keys(barrier, &items);
   if (status == ROOTCAST_OK) status = fetch_chunked_values(call, &items);
+  if (status == ROOTCAST_OK) status = check_own_value(barrier, &items, value);
   if (status == ROOTCAST_SNAPSHOT_EXPIRED) extend_error("; the allgather completed too long ago for its values to be read");
   // The rank has counted, so the next call must read this round's values instead of joining the next round.
   if (rootcast_is_retryable(status) || status == ROOTCAST_CANCELED)
@@ -357,7 +371,7 @@ rootcast_status rootcast_allgather(rootcast_session *session, rootcast_bytes nam
     barrier.printed_name = name;
     rootcast_token token;
     RETURN_IF_ERROR(contribute_value(&barrier, key, value, &token));
-    RETURN_IF_ERROR(read_gathered_values(&barrier, token, result));
+    RETURN_IF_ERROR(read_gathered_values(&barrier, value, token, result));
   }
   return ROOTCAST_OK;
 }

@@ -177,3 +177,14 @@ def test_revocation_is_final_without_fallback() -> None:
                     session.get("job/1/key", freshness=LATEST)
         finally:
             os.seteuid(0)
+
+
+def test_allgather_fails_with_another_calls_value(
+    cluster: Cluster, peer: Session, prefix: str, key: str, executor: Executor
+) -> None:
+    calls = {value: executor.submit(cluster.new_session(0).allgather, key, 0, 2, value) for value in (b"a", b"b")}
+    wait_until(lambda: len(list(peer.list(prefix, LATEST))) == 2)
+    values = peer.allgather(key, 1, 2, b"peer")
+    assert calls.pop(values[0]).result() == values
+    with pytest.raises(rootcast.BarrierAbortedError, match="another call of rank 0"):
+        calls.popitem()[1].result()

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -127,4 +128,23 @@ func TestAllgatherCommand(t *testing.T) {
 		second.requireExit(0, expected)
 		third.requireExit(0, `"entries":[{"value":"`+value+`"},{"value":"two\nlines"},{"value_base64":"/w=="}]`)
 	}
+}
+
+func TestAllgatherFailsIfItsRankHasAnotherCallsValue(t *testing.T) {
+	f := startFixture(t, describeSmallTree())
+	first := f.startProgram(1, "rootcast", "allgather", "job/a", "--rank", "0", "--size", "2", "first")
+	second := f.startProgram(2, "rootcast", "allgather", "job/a", "--rank", "0", "--size", "2", "second")
+	waitUntil(f.Ctx, t, func() error {
+		if keyCount, err := countKeys(f.Ctx, f.openSession(1), "job/"); keyCount != 2 {
+			return errors.Join(err, fmt.Errorf("%d values were put, expected 2", keyCount))
+		}
+		return nil
+	})
+	values, err := f.openSession(1).Allgather(f.Ctx, "job/a", 1, 2, []byte("peer"))
+	requireNoError(t, err)
+	if string(values[0]) == "second" {
+		first, second = second, first
+	}
+	first.requireExit(0, string(values[0]))
+	second.requireExit(2, "completed with the value of another call of rank 0")
 }

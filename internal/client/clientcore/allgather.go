@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,11 @@ func (s *Session) runGatherRound(ctx context.Context, name string, rank, size in
 	} else if err != nil {
 		return nil, err
 	}
-	values, err := s.readGatheredValues(ctx, name, size, token)
+	values, ownCaller, err := s.readGatheredValues(ctx, name, rank, size, token)
+	// A resumed call has its ticket, and may have passed another value before.
+	if values != nil && ownCaller != wire.NewCaller(uint32(rank), barrier.round.ticket) && !bytes.Equal(values[rank], value) {
+		return nil, newBarrierError(name, fmt.Sprintf("completed with the value of another call of rank %d", rank), new(wire.Missing))
+	}
 	if kv.IsRetryable(err) {
 		// The rank has counted, so the next call must read this round's values instead of joining the next round.
 		barrier.resumeRound(barrier.round)
@@ -64,27 +69,32 @@ func (s *Session) runGatherRound(ctx context.Context, name string, rank, size in
 	return values, err
 }
 
-func (s *Session) readGatheredValues(ctx context.Context, barrier string, size int, token kv.Token) (values [][]byte, err error) {
+// readGatheredValues also returns the caller whose value is that of rank.
+func (s *Session) readGatheredValues(ctx context.Context, barrier string, rank, size int, token kv.Token) (values [][]byte, ownCaller wire.Caller, err error) {
 	var unexpectedKey string
 	_, err = s.ListPrefix(ctx, NewExactRequirement(token), barrier+"/", ReadOptions{}, func(entry kv.Entry, _ error) bool {
-		if _, caller, isValid := kv.ParseGatherKey(entry.Key); !isValid || len(values) == size || int(wire.Caller(caller).Rank()) != len(values) {
+		_, caller, isValid := kv.ParseGatherKey(entry.Key)
+		if !isValid || len(values) == size || int(wire.Caller(caller).Rank()) != len(values) {
 			unexpectedKey = entry.Key
 			return false
 		}
 		if values == nil {
 			values = make([][]byte, 0, size)
 		}
+		if len(values) == rank {
+			ownCaller = wire.Caller(caller)
+		}
 		values = append(values, entry.Value)
 		return true
 	})
 	switch {
 	case errors.Is(err, kv.ErrSnapshotExpired):
-		return nil, fmt.Errorf("the allgather completed too long ago for its values to be read: %w", err)
+		return nil, 0, fmt.Errorf("the allgather completed too long ago for its values to be read: %w", err)
 	case err != nil:
-		return nil, err
+		return nil, 0, err
 	case unexpectedKey != "" || values != nil && len(values) != size:
-		return nil, kv.Errorf(kv.CodeInvalidArgument, "prefix %.128q is reserved for allgather, and was modified: after %d of %d values it has key %.160q",
+		return nil, 0, kv.Errorf(kv.CodeInvalidArgument, "prefix %.128q is reserved for allgather, and was modified: after %d of %d values it has key %.160q",
 			barrier+"/", len(values), size, unexpectedKey)
 	}
-	return values, nil
+	return values, ownCaller, nil
 }
