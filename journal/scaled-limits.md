@@ -45,4 +45,25 @@ A leaf has 96 MiB. Each link of a broker, standby links included, receives all g
 The relays kept changing parents in these runs, and each new link repeats that work. So the limit is the brokers', and the members' memory says nothing about it.
 
 Brokers get no quotas. From level 7, grants and quotas therefore have 1 MiB each, which doubles the jobs with a quota to 40,000 and adds nothing to a broker's worst case.
-More needs a leaf that holds only the grants of its own users, or links that share one policy.
+More needed a leaf that holds fewer.
+
+## Grants: only a leaf's own users
+
+| Option | Verdict |
+|---|---|
+| A compact policy that links share | Not built. Each new link would still transfer all grants: 4 MB for each of a dead relay's 110 leaves, four links each |
+| Single grants on demand | Not built. Listing a user's grants, "any grant", and the start version of nested grants all need more than one |
+| All grants of the users who connect | **Chosen.** Every check stays as it was. One user keeps the limit of 1 MiB |
+
+The list of users cannot be in `Hello`, which release 0.8.0 parses strictly. It follows the `Welcome`, and the parent withholds announcements until then.
+A user's first connection to a leaf waits one round trip to the parent, and needs no majority.
+
+A watch's feed records which of its steps precede a grant. A leaf that lacked the grant when it added the step would have named a key that was deleted before it, so a new user recomputes that.
+
+The same nine nodes on two cores, with 155,000 grants and quotas of 400 users, and about 120 handoffs a second of one of them (one run):
+
+| Peak of a leaf | Peak of a relay | Handoff p50, p99, slowest | With a change of leader |
+|---|---|---|---|
+| 25 to 29 MiB | 360 and 470 MiB | 1.4, 15, 184 ms | 2.0, 20, 407 ms |
+
+A relay still holds all grants for each link, so the limit stops growing at 4 MiB. At that size each relay receives 4 MB from a new leader, which was not run with many relays.

@@ -121,6 +121,7 @@ typedef enum {
   TYPE_USAGE_QUERY = 45,
   TYPE_USAGE_REPORT = 46,
   TYPE_LIST_WAITS = 47,
+  TYPE_GRANT_USERS = 48,
   TYPE_ROSTER = 60,
 } message_type;
 

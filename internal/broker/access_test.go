@@ -53,6 +53,7 @@ func startGrantedChain(t *testing.T, leafConfig broker.Config) (*testWorld, *scr
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
 	w.startBroker("relay", broker.Config{Role: role.Relay}, "member")
+	leafConfig.FilterGrants = true
 	leaf := w.startBroker("leaf", leafConfig, "relay")
 	member.setGrants(writableGrant, readOnlyGrant)
 	return w, member, leaf

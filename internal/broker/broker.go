@@ -59,6 +59,8 @@ type Config struct {
 	// broker has not read. At peak that saves a leaf over a quarter of its CPU time, and it costs the
 	// cache on each change of parents. A relay ignores it. See journal/fingerprint-filter.md.
 	FilterAnnouncements bool
+	// FilterGrants asks the parents only for the grants of this broker's own users, so it can have no children. A relay ignores it.
+	FilterGrants bool
 	// OnReady, if set, is called on the loop when the broker gets a root after having none.
 	OnReady func()
 	// GetExpiry, if set, describes the broker's credentials for a status reply.
@@ -153,6 +155,9 @@ func (b *Broker) adoptParent(welcome *wire.Welcome, policy *kv.Policy, isFaster 
 	}
 	// A relay of release 0.8.0 omits the generation.
 	b.server.Head.Succession.Generation = max(b.server.Head.Succession.Generation, welcome.Succession.Generation)
+	if welcome.Store == previousStore && !b.config.FilterGrants && policy.Version == b.server.Head.Policy.Version {
+		b.server.SetPolicy(policy) // As a leaf, the broker had only some of these grants.
+	}
 	if welcome.Store == previousStore {
 		// The announcement that follows has the changes since this broker's version.
 		return

@@ -58,6 +58,9 @@ func (f *forwarder) PollChanges(message *wire.Watch, done func(*wire.WatchReply,
 	return func() { link.WithdrawCall(callID) }
 }
 
+// SubscribeUsers implements server.UserSubscriber.
+func (f *forwarder) SubscribeUsers(users []uint32) { f.upstream.SubscribeUsers(users) }
+
 // Renew implements server.Backend.
 func (f *forwarder) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
 	upstream.Call(f.upstream.Parent(), message, done)

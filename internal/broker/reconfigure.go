@@ -14,6 +14,7 @@ import (
 func (c *Config) resolveDefaults() {
 	c.Server.Logger = cmp.Or(c.Server.Logger, slog.Default())
 	c.FilterAnnouncements = c.FilterAnnouncements && !c.Role.IsRelay()
+	c.FilterGrants = c.FilterGrants && !c.Role.IsRelay()
 	c.isCacheElastic = !c.Role.IsRelay() && c.CacheBytes == 0
 	if limits := budget.BrokerLimits(c.Role.IsRelay()); c.CacheBytes == 0 {
 		c.CacheBytes, c.spareCacheBytes = limits.CacheBytes, limits.SpareCacheBytes
@@ -21,14 +22,14 @@ func (c *Config) resolveDefaults() {
 	if !c.Role.IsRelay() {
 		c.Server.PendingBytes = cmp.Or(c.Server.PendingBytes, leafPendingBytes)
 	}
-	c.Server.HasPartialChanges = c.FilterAnnouncements
+	c.Server.HasPartialChanges, c.Server.HasPartialPolicy = c.FilterAnnouncements, c.FilterGrants
 }
 
 func (c *Config) buildUpstreamConfig() upstream.Config {
 	return upstream.Config{
 		Parents: c.Parents, Role: c.Role, MemberChildCount: c.MemberChildCount, AnnounceDelay: c.AnnounceDelay, LinkDelay: c.LinkDelay,
 		Name: c.Name, DialAddresses: c.DialAddresses, Roster: c.Roster,
-		StoreGeneration: c.StoreGeneration, FilterAnnouncements: c.FilterAnnouncements, Random: c.Random, Logger: c.Server.Logger,
+		StoreGeneration: c.StoreGeneration, FilterAnnouncements: c.FilterAnnouncements, FilterGrants: c.FilterGrants, Random: c.Random, Logger: c.Server.Logger,
 	}
 }
 

@@ -24,6 +24,7 @@ func (o *BrokerOptions) BuildBrokerConfig(cluster *config.Cluster, self *config.
 	config.MemberChildCount, config.StoreGeneration = cluster.CountMemberChildren(), cluster.StoreGeneration
 	// Filtering moves work to the parent, which a member has no cores for.
 	config.FilterAnnouncements = config.FilterAnnouncements && self.Depth > 1
+	config.FilterGrants = true
 	config.Server.OwnerUID, config.Server.AnnounceInterval = uint32(os.Geteuid()), o.AnnounceInterval
 	config.LoadTopology, config.Server.Release = o.loadTopology, release.FormatVersion()
 	config.OnReady = func() { slog.Info("broker is serving") }

@@ -42,10 +42,15 @@ type authorizer struct {
 	ownerUID        uint32
 	accounts        map[uint32]*account
 	policyRefreshes merger[readIndexKey, wire.ReadIndexReply]
+	admissions      []*admission
+	// subscriber is nil on a member. It was given the keys of helloTimes.
+	subscriber   UserSubscriber
+	helloTimes   map[uint32]time.Duration
+	onNewAccount func()
 }
 
 func newAuthorizer(loop event.Loop, head *Head, connections *connectionSet, confirmer *confirmer, ownerUID uint32) *authorizer {
-	a := &authorizer{loop: loop, head: head, connections: connections, ownerUID: ownerUID, accounts: map[uint32]*account{}}
+	a := &authorizer{loop: loop, head: head, connections: connections, ownerUID: ownerUID, accounts: map[uint32]*account{}, helloTimes: map[uint32]time.Duration{}}
 	a.policyRefreshes.init(loop, policyRefreshInterval, confirmer.forwardReadIndex)
 	return a
 }
@@ -100,6 +105,7 @@ func (a *authorizer) admitUser(c *connection, actingUser uint32, welcome func())
 		default:
 			if a.accounts[user] == nil {
 				a.accounts[user] = &account{user: user, access: access}
+				a.onNewAccount()
 			}
 			c.account, c.share = a.accounts[user], &a.accounts[user].share
 			c.accountConnectionCount++
@@ -113,9 +119,11 @@ func (a *authorizer) admitUser(c *connection, actingUser uint32, welcome func())
 	case user == kv.UnmappedUser:
 		return kv.Errorf(kv.CodePermissionDenied, "the client's user has no ID in the broker's user namespace")
 	case a.head.Policy.GetAccess(user).HasGrants():
+		a.subscribeUser(user)
 		admit(nil)
 	default:
-		a.refreshPolicy(a.loop.Now()+helloTimeout, admit)
+		a.subscribeUser(user)
+		a.awaitGrants(user, admit)
 	}
 	return nil
 }

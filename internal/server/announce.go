@@ -121,6 +121,9 @@ func (a *announcer) sendNewHead(c *connection) {
 func (s *Server) AnnounceQuorum() { s.announcer.broadcast(true) }
 
 func (a *announcer) announce(c *connection) {
+	if c.awaitsUsers {
+		return
+	}
 	announce := &a.message
 	*announce = wire.Announce{Head: a.describeHead(), Changes: wire.Changes{From: a.head.Version()}}
 	if c.isSubscribed {
@@ -142,7 +145,7 @@ func (a *announcer) announce(c *connection) {
 func (a *announcer) sendNewPolicy(c *connection) {
 	if policy := a.head.Policy; c.hasPolicySubscription && c.sentPolicy != policy {
 		delta := cmp.Or(c.sentPolicy, &kv.Policy{}).DiffGrants(policy)
-		c.send(0, &wire.PolicyDelta{GrantDelta: delta})
+		c.send(0, &wire.PolicyDelta{GrantDelta: c.filterDelta(delta)})
 		c.sentPolicy = policy
 	}
 }

@@ -32,6 +32,9 @@ type connection struct {
 	hasPolicySubscription bool
 	isStandby             bool
 	sentPolicy            *kv.Policy
+	// With namesUsers, the child has only the grants of grantUsers. A subscriber gets no announcement while awaitsUsers.
+	namesUsers, awaitsUsers bool
+	grantUsers              []uint32
 	// idleHeartbeat is the announcer.heartbeatCount from which the child is idle.
 	idleHeartbeat uint64
 	// nextProgressTime is the earliest time for another wire.Progress.

@@ -59,6 +59,8 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 		return wire.ErrMalformed
 	case messageType == wire.TypeUnpin:
 		return s.trees.handleUnpin(c, &s.codec, body)
+	case messageType == wire.TypeGrantUsers:
+		return s.announcer.handleGrantUsers(c, &s.codec, body)
 	case c.isClosed: // by closeRevokedConnection
 		if messageType != wire.TypeWithdraw {
 			c.send(id, wire.NewError(s.access.describeGrantChange(c.account)))
@@ -231,6 +233,8 @@ func (s *Server) handleHello(c *connection, id uint64, body []byte) error {
 		return kv.Errorf(kv.CodeUnavailable, "the connection is for store %s, and the server has store %s", hello.Since.Store, s.Store())
 	case hello.Subscribe && s.options.HasPartialChanges:
 		return kv.Errorf(kv.CodeUnavailable, "this broker receives filtered announcements, so it cannot be a parent")
+	case hello.WithPolicy && s.options.HasPartialPolicy:
+		return kv.Errorf(kv.CodeUnavailable, "this broker has only the grants of its own users, so it cannot be a parent")
 	}
 	return s.access.admitUser(c, hello.User, func() { s.sendWelcome(c, &hello) })
 }
@@ -241,6 +245,9 @@ func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 	if !c.isBroker() {
 		c.user = cmp.Or(hello.User, c.peer.UID)
 		c.usage = s.usage.addConnection(formatUser(c.user))
+	}
+	if c.hasPolicySubscription && hello.NamesUsers && c.revision >= wire.RevisionCapacity {
+		s.announcer.startNamedUsers(c)
 	}
 	s.announcer.sendNewPolicy(c)
 	welcome := wire.Welcome{Store: s.Store(), Head: s.announcer.describeHead(), Revision: c.revision}

@@ -35,9 +35,10 @@ type feed struct {
 }
 
 type step struct {
-	version uint64
-	entries []wire.ListEntry // in key order
-	bytes   int
+	// The step has the changes after since.
+	since, version uint64
+	entries        []wire.ListEntry // in key order
+	bytes          int
 	// grantBoundary is the least version for whose watchers the step is unusable. See findGrantBoundary.
 	grantBoundary uint64
 }

@@ -90,7 +90,7 @@ func (t *rateTable) serveReserve(r *Request, message *wire.Reserve) {
 
 // observeError takes the error of a commit or fence. If no limit caused it, the leader lets the user's next commits pass at once.
 func (t *rateTable) observeError(r *Request, err error) {
-	if t.reserver == nil || kv.CodeOf(err) != kv.CodeOverloaded || r.connection.isBroker() || r.receiveReply != nil || !t.head.Policy.HasGrants() {
+	if t.reserver == nil || kv.CodeOf(err) != kv.CodeOverloaded || r.connection.isBroker() || r.receiveReply != nil || t.head.Policy.Version == 0 {
 		return
 	}
 	user, now := r.GetRestrictedUser(), t.loop.TurnTime()

@@ -38,6 +38,8 @@ type Options struct {
 	ReadPath ReadPath
 	// HasPartialChanges refuses subscribers, because Advance is given filtered changes.
 	HasPartialChanges bool
+	// HasPartialPolicy refuses the brokers that ask for the policy, because the backend is a UserSubscriber that omits other users.
+	HasPartialPolicy bool
 	// Group receives the new server. Nil selects a group of its own.
 	Group *Group
 	// Release is reported in surveys.
@@ -140,6 +142,8 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.fences = newFenceTable(s.requests, s.commits, s.arrivalSets)
 	s.renewals = newRenewalMerger(loop, backend.Renew)
 	s.watches = newWatchTable(loop, head, s.memory, s.Waiters, broker, backend.Watch)
+	s.access.subscriber, _ = backend.(UserSubscriber)
+	s.access.onNewAccount = s.watches.updateGrantBoundaries
 	s.surveys = &surveyTable{loop: loop, head: head, connections: s.connections}
 	s.usageQueries = &usageQueryTable{loop: loop, connections: s.connections, keyWaits: s.keyWaits, meters: &s.sender.meters, queries: map[uint64]*usageQuery{}}
 	return s
@@ -190,10 +194,11 @@ func (s *Server) SetPolicy(policy *kv.Policy) {
 	if previous := s.Head.Policy; policy != previous {
 		s.Head.Policy = policy
 		s.access.enforcePolicy(previous)
+		s.access.admitGrantedUsers()
 	}
 }
 
-// Reconfigure adopts PendingBytes and HasPartialChanges of options, for a broker whose role has changed.
+// Reconfigure adopts PendingBytes, HasPartialChanges and HasPartialPolicy of options, for a broker whose role has changed.
 // It closes the connections of child brokers, and keeps those of clients.
 func (s *Server) Reconfigure(options Options) {
 	for _, c := range slices.Clone(s.connections.open) {
@@ -202,6 +207,7 @@ func (s *Server) Reconfigure(options Options) {
 		}
 	}
 	s.announcer.changes.reset()
+	s.options.HasPartialPolicy = options.HasPartialPolicy
 	s.options.HasPartialChanges, s.memory.limitBytes = options.HasPartialChanges, cmp.Or(options.PendingBytes, DefaultPendingBytes)
 }
 

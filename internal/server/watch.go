@@ -279,7 +279,7 @@ func (t *watchTable) failFeed(f *feed, since uint64, err error) {
 // addStep advances a feed to version, answers its watchers if entries is not
 // empty, and then evicts the oldest steps of all feeds past the budget.
 func (t *watchTable) addStep(f *feed, version uint64, entries []wire.ListEntry) {
-	added := step{version: version, entries: entries, grantBoundary: t.findGrantBoundary(f.target, f.version, entries)}
+	added := step{since: f.version, version: version, entries: entries, grantBoundary: t.findGrantBoundary(f.target, f.version, entries)}
 	f.version = version
 	if len(entries) == 0 {
 		return

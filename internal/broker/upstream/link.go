@@ -64,6 +64,7 @@ type dialer struct {
 	observer           linkObserver
 	answerQuery        QueryHandler
 	nextRefusalLogTime time.Duration
+	grantUsers         []uint32 // of the last SubscribeUsers
 	// The remaining fields are scratch space.
 	codec    wire.Codec
 	frame    []byte
@@ -95,6 +96,7 @@ type Link struct {
 
 	// policy is that of the parent's last reported head.
 	policy     *kv.Policy
+	namesUsers bool // wire.Hello.NamesUsers
 	store      kv.StoreID
 	revision   uint32 // wire.Welcome.Revision
 	isWelcomed bool
@@ -149,9 +151,9 @@ func (d *dialer) dial(parentIndex int, kind linkKind) *Link {
 		l.conn.LimitWriteInterval(time.Duration(max(d.config.MemberChildCount, 1)) * leaderWriteInterval)
 	}
 	since := kv.Token{Store: d.head.Store, Version: d.head.Version()}
-	l.dialVersion = since.Version
+	l.dialVersion, l.namesUsers = since.Version, kind != bulkLink && d.config.FilterGrants
 	l.send(wire.Revision, &wire.Hello{
-		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: kind != bulkLink,
+		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: kind != bulkLink, NamesUsers: l.namesUsers,
 		IsStandby: kind == standbyLink, Since: since, Filter: d.config.FilterAnnouncements,
 	})
 	return l
@@ -252,6 +254,7 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 		l.isWelcomed, l.store, l.quorumAge = true, welcome.Store, welcome.Head.QuorumAge
 		l.leaderName, l.revision = welcome.Head.Leader, welcome.Revision
 		l.version, l.versionTime = welcome.Head.Root.Version, l.lastHeard
+		l.sendGrantUsers()
 		l.observer.handleWelcome(l, &welcome)
 	case messageType == wire.TypeSurveyQuery, messageType == wire.TypeUsageQuery:
 		// A server that has no root queries its subscribers too, although it is not their parent.

@@ -30,6 +30,7 @@ type Config struct {
 	MemberChildCount         int
 	AnnounceDelay, LinkDelay transport.Delay
 	FilterAnnouncements      bool
+	FilterGrants             bool
 	Random                   *rand.Rand
 	Logger                   *slog.Logger
 

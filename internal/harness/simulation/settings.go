@@ -93,5 +93,6 @@ func (s *settings) drawBrokerConfig(random *rand.Rand, isRelay bool) broker.Conf
 	}
 	// The role is independent of the broker's depth, and a relay may have no children, so every tree exercises the send windows.
 	config.Role = role.Select(isRelay || !config.FilterAnnouncements && random.IntN(2) == 0, choose(random, 1, 1, 2))
+	config.FilterGrants = true
 	return config
 }

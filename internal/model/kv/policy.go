@@ -6,7 +6,7 @@ import (
 )
 
 // Policy is what administrators have decided for a store. It is replicated with the keys, and every server
-// holds the grants of its newest snapshot. It is immutable, and shares its unchanged rules with its predecessor.
+// holds the grants of its newest snapshot: a leaf only those of its own users. It is immutable, and shares its unchanged rules with its predecessor.
 type Policy struct {
 	// Version is the store's version at the last change.
 	Version uint64
@@ -16,6 +16,8 @@ type Policy struct {
 	quotas *ruleTree[Quota]
 	// grantBytes and quotaBytes are what the rules count towards MaxPolicyBytes.
 	grantBytes, quotaBytes int
+	// userBytes divides grantBytes by user, which is the group of its keys.
+	userBytes *ruleTree[int]
 	// rateCount is the number of grants that have a Rate.
 	rateCount int
 }
@@ -47,12 +49,15 @@ func (q Quota) getKey() ruleKey       { return ruleKey{prefix: q.Prefix} }
 // NewPolicy returns the policy of grants, in order of user and then prefix, and of quotas, in prefix order.
 func NewPolicy(version uint64, grants []Grant, quotas []Quota) *Policy {
 	p := &Policy{Version: version, grantsByUser: buildRuleTree(grants, Grant.getUserKey), quotas: buildRuleTree(quotas, Quota.getKey)}
+	for start, end := 0, 0; start < len(grants); start = end {
+		for end < len(grants) && grants[end].User == grants[start].User {
+			end++
+		}
+		p.countGrants(1, grants[start:end]...)
+	}
 	grants = slices.Clone(grants)
 	slices.SortFunc(grants, func(a, b Grant) int { return a.getPrefixKey().compare(b.getPrefixKey()) })
 	p.grantsByPrefix = buildRuleTree(grants, Grant.getPrefixKey)
-	for _, grant := range grants {
-		p.countGrant(grant, 1)
-	}
 	for _, quota := range quotas {
 		p.quotaBytes += measureRule(quota.Prefix)
 	}
@@ -97,24 +102,34 @@ func (p *Policy) HasRates() bool { return p.rateCount > 0 }
 
 // The methods below build a policy that is not yet shared.
 
-// countGrant adds grant, times sign, to the totals.
-func (p *Policy) countGrant(grant Grant, sign int) {
-	p.grantBytes += sign * measureRule(grant.Prefix)
-	p.rateCount += sign * int(min(grant.Rate, 1))
+// countGrants adds grants of one user, times sign, to the totals.
+func (p *Policy) countGrants(sign int, grants ...Grant) {
+	key := ruleKey{group: grants[0].User}
+	userBytes, _ := p.userBytes.find(key)
+	for _, grant := range grants {
+		p.grantBytes += sign * measureRule(grant.Prefix)
+		userBytes += sign * measureRule(grant.Prefix)
+		p.rateCount += sign * int(min(grant.Rate, 1))
+	}
+	if userBytes == 0 {
+		p.userBytes = p.userBytes.remove(key)
+	} else {
+		p.userBytes = p.userBytes.put(key, userBytes)
+	}
 }
 
 func (p *Policy) putGrant(grant Grant) {
 	if replaced, isReplaced := p.grantsByUser.find(grant.getUserKey()); isReplaced {
-		p.countGrant(replaced, -1)
+		p.countGrants(-1, replaced)
 	}
-	p.countGrant(grant, 1)
+	p.countGrants(1, grant)
 	p.grantsByUser, p.grantsByPrefix = p.grantsByUser.put(grant.getUserKey(), grant), p.grantsByPrefix.put(grant.getPrefixKey(), grant)
 }
 
 func (p *Policy) removeGrant(grant Grant) bool {
 	removed, isFound := p.grantsByUser.find(grant.getUserKey())
 	if isFound {
-		p.countGrant(removed, -1)
+		p.countGrants(-1, removed)
 		p.grantsByUser, p.grantsByPrefix = p.grantsByUser.remove(grant.getUserKey()), p.grantsByPrefix.remove(grant.getPrefixKey())
 	}
 	return isFound

@@ -5,9 +5,12 @@ import (
 	"fmt"
 )
 
-// Limits on a Policy. Every broker holds all grants, once for each of its links, so they cannot grow with the members' memory (journal/scaled-limits.md).
+// Limits on a Policy. See journal/scaled-limits.md.
 const (
+	// MaxPolicyBytes bounds the grants of one user, which its leaves hold. It is also the least PolicyFeatures.LimitBytes.
 	MaxPolicyBytes = 1 << 20
+	// MaxScaledPolicyBytes bounds PolicyFeatures.LimitBytes, because a relay holds all grants once for each of its links.
+	MaxScaledPolicyBytes = 4 << 20
 	// maxEarlierPolicyBytes applies to a store whose rules have no lifetimes yet.
 	maxEarlierPolicyBytes = 512 << 10
 	// MaxPolicyChanges bounds the changes that apply together.
@@ -90,8 +93,8 @@ type PolicyFeatures struct {
 	HasLifetimes bool
 	// HasRootJobs records a job of user 0 as a grant, which no access check needs.
 	HasRootJobs bool
-	// HasSeparateLimits applies MaxPolicyBytes to the grants and to the quotas, and not to their sum.
-	HasSeparateLimits bool
+	// LimitBytes, unless it is zero, bounds the grants, and the quotas. Otherwise MaxPolicyBytes bounds their sum.
+	LimitBytes int
 	// HasRates enables ChangeSetRate.
 	HasRates bool
 }
@@ -126,13 +129,26 @@ func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64, features P
 		next.removeEndedQuotas(p, changes)
 	}
 	err := CheckLimit("size in bytes of the grants and quotas", next.grantBytes+next.quotaBytes, limitBytes)
-	if features.HasSeparateLimits {
-		err = cmp.Or(CheckLimit("size in bytes of the grants", next.grantBytes, limitBytes), CheckLimit("size in bytes of the quotas", next.quotaBytes, limitBytes))
+	if features.LimitBytes != 0 {
+		err = next.checkGrowth(p, changes, features.LimitBytes)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return next, nil
+}
+
+// checkGrowth passes whatever has not grown since previous, so jobs can end after limitBytes has fallen.
+func (p *Policy) checkGrowth(previous *Policy, changes []PolicyChange, limitBytes int) error {
+	err := cmp.Or(
+		CheckLimit("size in bytes of the grants", p.grantBytes, max(limitBytes, previous.grantBytes)),
+		CheckLimit("size in bytes of the quotas", p.quotaBytes, max(limitBytes, previous.quotaBytes)))
+	for _, change := range changes {
+		if userBytes, _ := p.userBytes.find(ruleKey{group: change.User}); err == nil && userBytes > MaxPolicyBytes {
+			err = CheckLimit(fmt.Sprint("size in bytes of the grants of user ", change.User), userBytes, MaxPolicyBytes)
+		}
+	}
+	return err
 }
 
 func (p *Policy) applyChange(previous *Policy, change PolicyChange, features PolicyFeatures) error {

@@ -24,6 +24,19 @@ func (m *PolicyDelta) Code(c *Codec) {
 	}
 }
 
+// GrantUsers replaces the users whose grants a connection with Hello.NamesUsers receives. There are none at first. It has no reply, and any ID but 0.
+// A subscriber sends one at once after the Welcome, and gets no Announce before it. Each is followed by a PolicyDelta and an Announce.
+type GrantUsers struct {
+	// Users is in increasing order.
+	Users []uint32
+}
+
+// Type implements Message.
+func (*GrantUsers) Type() Type { return TypeGrantUsers }
+
+// Code implements Layout.
+func (m *GrantUsers) Code(c *Codec) { Slice(c, &m.Users, kv.MaxPolicyBytes, Uint) }
+
 func hasStartVersions(grants []kv.Grant) bool {
 	return slices.ContainsFunc(grants, func(grant kv.Grant) bool { return grant.StartVersion != 0 })
 }

@@ -74,6 +74,7 @@ const (
 	TypeUsageQuery
 	TypeUsageReport
 	TypeListWaits
+	TypeGrantUsers
 )
 
 // TypeRoster is the type of Roster.
@@ -128,6 +129,8 @@ type Hello struct {
 	Subscribe bool
 	// WithPolicy asks for Policy messages. Only brokers receive them.
 	WithPolicy bool
+	// NamesUsers limits those to the users of GrantUsers. It has that meaning only from RevisionCapacity on.
+	NamesUsers bool
 	// OmittedFlagCount is the number of unset revision flags. It is zero except in a Hello of release 0.8.0 or earlier.
 	OmittedFlagCount uint8
 	// IsStandby declines heartbeats.
@@ -151,7 +154,7 @@ func (m *Hello) Code(c *Codec) {
 	for index := range flags {
 		flags[index] = index+int(m.OmittedFlagCount) < revisionFlagCount
 	}
-	c.Flags(&m.Subscribe, &m.WithPolicy, new(bool), &flags[0], &m.IsStandby, &flags[1], &flags[2], &flags[3])
+	c.Flags(&m.Subscribe, &m.WithPolicy, &m.NamesUsers, &flags[0], &m.IsStandby, &flags[1], &flags[2], &flags[3])
 	if c.isDecoding {
 		m.OmittedFlagCount = uint8(revisionFlagCount - slices.Index(append(flags[:], false), false))
 	}

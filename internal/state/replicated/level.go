@@ -89,5 +89,5 @@ func (l Level) GuessesTTLWriters() bool { return l < LevelProvenance }
 
 // GetPolicyFeatures returns the kinds of policy change that the level has.
 func (l Level) GetPolicyFeatures() kv.PolicyFeatures {
-	return kv.PolicyFeatures{HasLifetimes: !l.LacksGrantLifetimes(), HasRootJobs: l >= LevelFencing, HasSeparateLimits: l >= LevelCapacity, HasRates: l >= LevelCapacity}
+	return kv.PolicyFeatures{HasLifetimes: !l.LacksGrantLifetimes(), HasRootJobs: l >= LevelFencing, HasRates: l >= LevelCapacity}
 }

@@ -8,7 +8,7 @@ import (
 	"holloway.example/rootcast/internal/state/lease"
 )
 
-// Limits on the deduplication records and leases apply as they are up to a memory limit of unscaledMemoryBytes, and grow in
+// Limits on the deduplication records, leases and the policy apply as they are up to a memory limit of unscaledMemoryBytes, and grow in
 // proportion above it. That is the replicated limit of the smallest voter, which a store has from LevelCapacity on.
 const (
 	unscaledMemoryBytes = 8 << 30

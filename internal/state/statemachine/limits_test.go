@@ -63,3 +63,23 @@ func TestLowerMemoryLimitRefusesOnlyNewLifetimes(t *testing.T) {
 	requireEqual(t, "bytes of leased keys", d.leases.GetUsage().KeyBytes, 0)
 	restoreState(t, d.State())
 }
+
+func TestPolicyLimitFollowsTheMemory(t *testing.T) {
+	const ruleBytes, userLimit = 1 << 10, kv.MaxPolicyBytes >> 10
+	d := newDriverAtLevel(LevelCapacity)
+	buildPrefix := func(user uint32, index int) string { return fmt.Sprintf("%d%0*d/", user, ruleBytes-14, index) }
+	countJobs := func(user uint32) (count int) {
+		for d.changePolicy(kv.PolicyChange{Kind: kv.ChangeStartJob, User: user, Prefix: []byte(buildPrefix(user, count)), Bytes: 1}).Result == kv.CodeOK {
+			count++
+		}
+		return count
+	}
+	d.setMemoryBytes(unscaledMemoryBytes * 3 / 2)
+	requireEqual(t, "jobs of the first user", countJobs(1), userLimit)
+	d.Machine = restoreState(t, d.State())
+	requireEqual(t, "jobs of that user after a checkpoint", countJobs(1), userLimit)
+	requireEqual(t, "jobs of the second user", countJobs(2), userLimit/2)
+	d.setMemoryBytes(unscaledMemoryBytes)
+	requireEqual(t, "jobs past a lower limit", countJobs(3), 0)
+	requireEqual(t, "end of a job past it", d.applyJobEnd(buildPrefix(1, 0)), kv.CodeOK)
+}

@@ -74,6 +74,9 @@ func (m *Machine) applyPolicyChanges(body []byte) wire.CommitReply {
 // executePolicyChanges takes a version, so that a server has the policy as soon as it has that version.
 func (m *Machine) executePolicyChanges(changes wire.PolicyChanges) wire.CommitReply {
 	features := m.level.GetPolicyFeatures()
+	if m.level >= LevelCapacity {
+		features.LimitBytes = int(min(m.scaleLimit(kv.MaxPolicyBytes), kv.MaxScaledPolicyBytes))
+	}
 	changed, err := m.rules.GetPolicy().ApplyChanges(changes, m.version+1, features)
 	if err != nil {
 		return m.buildRefusal(err)
