@@ -232,19 +232,29 @@ func TestLeafStaysWhileEveryRelayHasASlowParentLink(t *testing.T) {
 func TestBrokerLeavesParentThatAcceptsNoBulkLink(t *testing.T) {
 	w := newTestWorld(t)
 	first := w.startMember("first", 1)
-	first.write("key", "value")
-	w.startMember("second", 1).write("key", "value")
+	const keyCount = 300 // A short listing needs no bulk link.
+	var pairs []string
+	for index := range keyCount {
+		pairs = append(pairs, fmt.Sprint("key", index), strings.Repeat("v", 1500))
+	}
+	first.write(pairs...)
+	w.startMember("second", 1).write(pairs...)
 	leaf := w.startBroker("leaf", broker.Config{}, "first", "second")
 	first.loop.Listen(event.ServiceStore, func(conn event.Conn, _ event.Peer) event.Handler {
 		conn.Close()
 		return nil
 	})
 	c := w.connect("leaf")
+	if count := c.countKeys(wire.List{Timeout: time.Second, IsCount: true}); count != keyCount {
+		t.Errorf("the count without a bulk link is %d, expected %d", count, keyCount)
+	}
+	w.Run(100 * time.Millisecond)
+	w.expectParentState(leaf, "first", 1)
 	_ = c.receive(c.send(&wire.List{Timeout: time.Second}), &wire.ListReply{})
 	w.Run(100 * time.Millisecond)
 	w.expectParentState(leaf, "second", 2)
-	if keys := c.listKeys(wire.List{}, func() {}); len(keys) != 1 {
-		t.Errorf("the listing has the keys %q, expected one", keys)
+	if keys := c.listKeys(wire.List{}, func() {}); len(keys) != keyCount {
+		t.Errorf("the listing has %d keys, expected %d", len(keys), keyCount)
 	}
 }
 

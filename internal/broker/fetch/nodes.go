@@ -22,6 +22,8 @@ const (
 	maxPrefetchBytes = 2 << 20
 	// prefetchCapacityDivisor is how many listings can prefetch at once without evicting each other's segments.
 	prefetchCapacityDivisor = 16
+	// A small fetch has a read-ahead of at most maxSmallReadAheadBytes. Without one it may be of chunks, and has at most maxSmallMissCount.
+	maxSmallMissCount, maxSmallReadAheadBytes = 2, 64 << 10
 )
 
 // nodeFetch is a fetch in flight, with the walks that joined it.
@@ -42,7 +44,9 @@ type Nodes struct {
 	pinCalls map[wire.Pin][]func(server.Snapshot, error)
 	// prefetchBytes is the distance at which PrefetchRange stops.
 	prefetchBytes int
-	onFill        func()
+	// usesParentLink is set while a fetch is open on that link.
+	usesParentLink bool
+	onFill         func()
 	// The remaining fields are scratch space.
 	codec      wire.Codec
 	identity   []byte
@@ -106,7 +110,9 @@ func (n *Nodes) FetchNodes(version uint64, misses []server.Miss, readAheadBytes 
 		return
 	}
 	startTime := n.loop.Now()
-	upstream.Call(n.upstream.GetBulkLink(), request, func(reply *wire.EncodedFetchReply, err error) {
+	link, isOnParentLink := n.selectLink(request)
+	upstream.Call(link, request, func(reply *wire.EncodedFetchReply, err error) {
+		n.usesParentLink = n.usesParentLink && !isOnParentLink
 		for _, hash := range requested {
 			delete(n.fetches, hash)
 		}
@@ -128,6 +134,17 @@ func (n *Nodes) FetchNodes(version uint64, misses []server.Miss, readAheadBytes 
 		n.nodes.Trim()
 		n.onFill()
 	})
+}
+
+// selectLink spares a broker's counts and short listings the dial of the bulk link, which takes longer than their fetches.
+// One small fetch at a time delays no other request.
+func (n *Nodes) selectLink(request *wire.Fetch) (link *upstream.Link, isParentLink bool) {
+	isSmall := request.ReadAheadBytes <= maxSmallReadAheadBytes && (request.ReadAheadBytes > 0 || len(request.Locators) <= maxSmallMissCount)
+	if !isSmall || n.usesParentLink || n.upstream.HasBulkLink() {
+		return n.upstream.GetBulkLink(), false
+	}
+	n.usesParentLink = true
+	return n.upstream.Parent(), true
 }
 
 // PrefetchRange implements server.BrokerBackend.

@@ -187,6 +187,9 @@ func (u *Upstream) ListMembers() []event.Endpoint {
 // GetStatusLink may return nil. Without a parent it returns a server that has no root, since that is when an operator most needs a status.
 func (u *Upstream) GetStatusLink() *Link { return cmp.Or(u.parent, u.rootless) }
 
+// HasBulkLink reports whether the result of GetBulkLink has completed its handshake.
+func (u *Upstream) HasBulkLink() bool { return u.bulk != nil && u.bulk.isWelcomed }
+
 // GetBulkLink returns the link for large replies, or nil without a parent.
 func (u *Upstream) GetBulkLink() *Link {
 	if u.bulk == nil && u.parent != nil {
