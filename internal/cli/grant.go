@@ -69,7 +69,11 @@ directory service, pass "$(id -u NAME)". Root and a broker's own user need no gr
 			}
 			changes = append(changes, kv.PolicyChange{Kind: kv.ChangeSetRate, User: uid, Prefix: changes[0].Prefix, Bytes: commitRate})
 		}
-		return changePolicyAndPrint(ctx, command, admin, changes...)
+		err = changePolicyAndPrint(ctx, command, admin, changes...)
+		if command.Flags().Changed("rate") && err != nil && strings.Contains(err.Error(), "unknown policy change kind") {
+			err = fmt.Errorf("%w: --rate needs release 0.9.0 or later on every member", err)
+		}
+		return err
 	})
 	return command
 }

@@ -14,7 +14,7 @@ import (
 // rateSweepInterval separates the removals of idle limits.
 const rateSweepInterval = 10 * time.Second
 
-// grantKey identifies a grant. Its prefix is empty for the commits that write under none.
+// grantKey identifies a grant.
 type grantKey struct {
 	user   uint32
 	prefix string
@@ -33,13 +33,13 @@ type rateLimiter struct {
 
 func computeInterval(grant kv.Grant) time.Duration { return time.Second / time.Duration(grant.Rate) }
 
-// listLimitedGrants returns the grants with a Rate under which a commit of user writes.
-func listLimitedGrants(policy *kv.Policy, user uint32, body []byte) (limited []kv.Grant) {
+// listLimitedGrants returns the user's grants with a Rate that enclose a key that visitKeys passes.
+func listLimitedGrants(policy *kv.Policy, user uint32, visitKeys func(visit func(key string))) (limited []kv.Grant) {
 	if user == 0 || !policy.HasRates() {
 		return nil
 	}
 	access := policy.GetAccess(user)
-	wire.VisitWrittenKeys(body, func(key string) {
+	visitKeys(func(key string) {
 		for grant := range access.FindEnclosingGrants(key) {
 			if grant.Rate != 0 && !slices.Contains(limited, grant) {
 				limited = append(limited, grant)
@@ -55,7 +55,7 @@ func (l *rateLimiter) admitCommit(policy *kv.Policy, body []byte, now time.Durat
 		return false, nil // All commits are of one user.
 	}
 	load := wire.MeasureCommit(body)
-	limited := listLimitedGrants(policy, load.User, body)
+	limited := listLimitedGrants(policy, load.User, func(visit func(string)) { wire.VisitWrittenKeys(body, visit) })
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, grant := range limited {
@@ -114,26 +114,34 @@ func (l *rateLimiter) observeLatency(latency, now time.Duration) {
 	l.share.ObserveLatency(latency, now)
 }
 
-// reserveCommits schedules commits by the lowest of their limits.
+// reserveCommits schedules commits by the lowest of their limits, once all of those admit one.
 func (l *rateLimiter) reserveCommits(policy *kv.Policy, message *wire.Reserve, now time.Duration) *wire.ReserveReply {
+	limited := listLimitedGrants(policy, message.User, func(visit func(string)) {
+		for _, prefix := range message.Prefixes {
+			visit(prefix)
+		}
+	})
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var limit *flow.RateLimit
-	var interval time.Duration
+	var lowest *flow.RateLimit
+	var interval, startTime time.Duration
 	if !message.IsLarge {
-		limit, interval = l.share.FindLimit(message.User, now)
+		lowest, interval = l.share.FindLimit(message.User, now)
 	}
-	for grant := range policy.GetAccess(message.User).FindEnclosingGrants(message.Prefix) {
-		if grant.Rate != 0 && computeInterval(grant) > interval {
-			limit, interval = l.openLimit(grant, now), computeInterval(grant)
+	for _, grant := range limited {
+		limit := l.openLimit(grant, now)
+		if startTime = max(startTime, limit.GetStartTime()); computeInterval(grant) > interval {
+			lowest, interval = limit, computeInterval(grant)
 		}
 	}
-	if limit == nil {
+	if lowest == nil {
 		return &wire.ReserveReply{Count: message.Count}
 	}
-	count, delay := limit.Reserve(int(message.Count), interval, now)
+	count, delay := lowest.Reserve(int(message.Count), interval, startTime, now)
 	if message.IsForwarded {
-		limit.Admit(count, interval, now)
+		for _, grant := range limited {
+			l.openLimit(grant, now).Admit(count, computeInterval(grant), now)
+		}
 	}
 	return &wire.ReserveReply{Count: uint32(count), Delay: delay, Interval: interval}
 }

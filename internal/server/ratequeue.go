@@ -3,8 +3,10 @@ package server
 import (
 	"bytes"
 	"container/list"
+	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -21,6 +23,9 @@ const (
 	// minReleaseInterval bounds the wakeups of a queue.
 	minReleaseInterval = 500 * time.Microsecond
 	reserveTimeout     = time.Second
+	// A long queue releases the commits that are nearest their deadlines. One with less than this part
+	// of its timeout left, up to maxOutcomeTime, fails instead, so that its outcome is known.
+	outcomeTimeDivisor, maxOutcomeTime = 3, 500 * time.Millisecond
 )
 
 // RateReserver is a Backend that passes wire.Reserve towards the leader, under the same rules.
@@ -43,8 +48,10 @@ type rateTable struct {
 }
 
 type rateQueueKey struct {
-	grantKey
-	isLarge bool
+	user uint32
+	// prefixes is an encoding of rateQueue.prefixes.
+	prefixes string
+	isLarge  bool
 }
 
 // rateQueue holds commits in arrival order until their reserved times.
@@ -53,6 +60,7 @@ type rateQueueKey struct {
 type rateQueue struct {
 	table                *rateTable
 	key                  rateQueueKey
+	prefixes             []string  // wire.Reserve.Prefixes
 	commits              list.List // of *queuedCommit
 	callCount, byteCount int
 	timer                event.Timer
@@ -67,7 +75,9 @@ type queuedCommit struct {
 	element              *list.Element
 	request              *Request
 	callCount, byteCount int
-	resume               func()
+	// lastSendTime leaves the time for an outcome before the deadline.
+	lastSendTime time.Duration
+	resume       func()
 }
 
 func newRateTable(loop event.Loop, head *Head, backend Backend, limiter *rateLimiter) *rateTable {
@@ -108,11 +118,13 @@ func (t *rateTable) needsReservation(r *Request, message *wire.Commit) bool {
 
 // enqueueCommit calls resume at the commit's reserved time, unless r finishes first.
 func (t *rateTable) enqueueCommit(r *Request, message *wire.Commit, resume func()) {
-	key := rateQueueKey{t.findGrant(r, message.Body), len(message.Body) > wire.MaxSmallCommitBytes}
+	prefixes := listWrittenGrants(r.connection.account, message.Body)
+	key := rateQueueKey{r.GetRestrictedUser(), fmt.Sprintf("%q", prefixes), len(message.Body) > wire.MaxSmallCommitBytes}
 	added := &queuedCommit{queue: t.queues[key], request: r, callCount: wire.MeasureCommit(message.Body).CallCount, resume: resume}
 	added.byteCount = min(len(message.Body), wire.MaxSmallCommitBytes) + requestOverheadBytes
+	added.lastSendTime = r.deadline - min(message.Timeout/outcomeTimeDivisor, maxOutcomeTime)
 	if added.queue == nil {
-		added.queue = &rateQueue{table: t, key: key}
+		added.queue = &rateQueue{table: t, key: key, prefixes: prefixes}
 		added.queue.timer, t.queues[key] = t.loop.NewTimer(added.queue.releaseCommits), added.queue
 		added.queue.timer.Reset(0)
 	}
@@ -130,17 +142,17 @@ func (t *rateTable) enqueueCommit(r *Request, message *wire.Commit, resume func(
 	added.addToTotals(1)
 }
 
-// findGrant returns the longest grant that covers the first key that body writes.
-func (t *rateTable) findGrant(r *Request, body []byte) (key grantKey) {
-	if account := r.connection.account; account != nil {
-		key.user = account.user
-		wire.VisitWrittenKeys(body, func(written string) {
-			if key.prefix == "" {
-				key.prefix, _ = account.access.FindWritablePrefix(written)
+// listWrittenGrants returns the wire.Reserve.Prefixes of body, in order. writer is nil for full access.
+func listWrittenGrants(writer *account, body []byte) (prefixes []string) {
+	if writer != nil {
+		wire.VisitWrittenKeys(body, func(key string) {
+			if prefix, _ := writer.access.FindWritablePrefix(key); len(prefixes) == 0 || prefix != prefixes[len(prefixes)-1] {
+				prefixes = append(prefixes, prefix)
 			}
 		})
 	}
-	return key
+	slices.Sort(prefixes)
+	return slices.Compact(prefixes)
 }
 
 func (c *queuedCommit) addToTotals(sign int) {
@@ -165,6 +177,10 @@ func (q *rateQueue) releaseCommits() {
 	t, now := q.table, q.table.loop.Now()
 	for q.commits.Len() > 0 && q.reservedCount > 0 && q.nextTime <= now {
 		next, _ := q.commits.Front().Value.(*queuedCommit)
+		if now > next.lastSendTime {
+			next.request.Fail(next.describeTimeout())
+			continue
+		}
 		count := min(next.callCount, q.reservedCount)
 		q.reservedCount, q.nextTime = q.reservedCount-count, q.nextTime+time.Duration(count)*q.interval
 		next.remove(next.request)
@@ -177,7 +193,7 @@ func (q *rateQueue) releaseCommits() {
 		q.timer.Reset(max(q.nextTime-now, minReleaseInterval))
 	default:
 		t.reserver.Reserve(&wire.Reserve{
-			Timeout: reserveTimeout, User: q.key.user, Prefix: q.key.prefix, Count: uint32(q.callCount), IsLarge: q.key.isLarge,
+			Timeout: reserveTimeout, User: q.key.user, Prefixes: q.prefixes, Count: uint32(q.callCount), IsLarge: q.key.isLarge,
 		}, q.adoptReservation)
 	}
 }

@@ -64,8 +64,9 @@ func TestRateCoversEveryWritePath(t *testing.T) {
 		call func(session *client.Session, key string, index int) error
 	}{
 		{"put", func(session *client.Session, key string, _ int) error { return getError(session.Put(r.Ctx, key, nil)) }},
-		{"large put", func(session *client.Session, key string, _ int) error {
-			return getError(session.Put(r.Ctx, key, make([]byte, 40<<10)))
+		{"large commit under two grants", func(session *client.Session, key string, _ int) error {
+			operations := []client.Operation{client.AddOperation("job/free/counter", 1), client.PutOperation(key, make([]byte, 40<<10))}
+			return getError(session.Commit(r.Ctx, client.Txn{Operations: operations}))
 		}},
 		{"copy", func(session *client.Session, key string, _ int) error {
 			return getError(session.Commit(r.Ctx, client.Txn{Operations: []client.Operation{client.CopyOperation("job/free/", key+"/", 1)}}))

@@ -13,8 +13,8 @@ import (
 type Reserve struct {
 	Timeout time.Duration
 	User    uint32
-	// Prefix is that of the user's longest grant that the commits write under, or empty.
-	Prefix string
+	// Prefixes has, for each key that the commits write, that of the user's longest read-write grant.
+	Prefixes []string
 	// Count is the total CommitLoad.CallCount of the waiting commits.
 	Count uint32
 	// IsLarge is set for large commits. A member's child sets IsForwarded if they will pass through
@@ -32,7 +32,7 @@ func (m *Reserve) GetTimeout() time.Duration { return m.Timeout }
 func (m *Reserve) Code(c *Codec) {
 	c.Duration(&m.Timeout)
 	Uint(c, &m.User)
-	c.String(&m.Prefix)
+	Slice(c, &m.Prefixes, kv.MaxCommitOperations*2, (*Codec).String)
 	Uint(c, &m.Count)
 	c.Bool(&m.IsLarge)
 	c.Bool(&m.IsForwarded)

@@ -31,10 +31,12 @@ func (l *RateLimit) Admit(count int, interval, now time.Duration) {
 	l.admitTime = max(l.admitTime, now) + time.Duration(count)*interval
 }
 
-// Reserve schedules up to count commits, from delay on. If reservedCount is zero, the caller asks again after delay.
-func (l *RateLimit) Reserve(count int, interval, now time.Duration) (reservedCount int, delay time.Duration) {
-	// The other half of the burst absorbs the jitter of the reserved commits.
-	delay = max(l.reserveTime, l.admitTime-RateBurst/2, now-reservationLength) - now
+// GetStartTime returns the earliest time for a reservation. It leaves half of the burst for the jitter of the reserved commits.
+func (l *RateLimit) GetStartTime() time.Duration { return l.admitTime - RateBurst/2 }
+
+// Reserve schedules up to count commits, from delay on, and not before startTime. If reservedCount is zero, the caller asks again after delay.
+func (l *RateLimit) Reserve(count int, interval, startTime, now time.Duration) (reservedCount int, delay time.Duration) {
+	delay = max(l.reserveTime, l.GetStartTime(), startTime, now-reservationLength) - now
 	// With a fixed bound, the brokers whose turns have just ended would take every opening.
 	l.lotteryTicket += 40503 // 2^16 divided by the golden ratio
 	if delay > MaxReservationDelay-MaxReservationDelay/2*time.Duration(l.lotteryTicket)>>16 {
