@@ -29,6 +29,7 @@ The same mechanism serves `grant --rate`. Three paths needed more:
 - The Redis gateway merges up to thousands of commands. The next command would time out behind that debt, so the member answers `too large`, on which the gateway already splits its group.
 - A large commit travels through a follower. A restricted user's therefore always takes a reservation, which the leader counts.
 
+At first a broker asked for its next 10 ms only after the last, so a round trip of 40 ms left it a fifth of the rate. A reservation now covers two round trips, and the next is requested at its start.
 Reservations reach at most 1 s ahead. With a fixed bound, a broker whose turn has just ended would take each opening, so the bound is drawn between 0.5 and 1 s.
 
 ## The default limit
@@ -50,3 +51,23 @@ The first controller decided every 20 ms, and called an interval slow if a share
 - A unit test found that a light user's last commit before an idle time counted as present after it.
 
 A steady user must not pay for a slow disk, so nobody is limited below 1.25 times the rate that it had without slow commits. At the least limit the usual latency is learned again, which ends a limit that does not help.
+
+## A job's start is no stream
+
+The first limit also slowed a job whose ranks each put one key, which every real job does beside other users. `exchange` hid that, because it had one user.
+
+| Option | Verdict |
+|---|---|
+| A burst allowance | Not alone. A million ranks need 1M commits, which is 10 s of a stream on 4 cores |
+| A client's first commits, by their sequence | Not alone. Ranks that share a client, and a job's later steps, would be slowed |
+| Each session has 4 *occasional* commits, and regains one a second while it pauses | **Chosen.** The ID carries that, so no message grows. 4M in a row bound a stream that opens a session for each commit |
+
+`exchange --brokers 8 --connections 4 --sessions 2000 --ranks 200000` on 8 cores of a loaded host, alternately:
+
+| | Exchange, s |
+|---|---|
+| One user | 3.3, 7.9, 8.6 |
+| `--other-user` | 5.7, 8.3, 3.3 |
+| `--other-user`, before this rule | 34 |
+
+The price is that such a start delays others as much as before, within the send windows.

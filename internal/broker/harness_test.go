@@ -30,9 +30,11 @@ func newTestWorld(t *testing.T) *testWorld { return &testWorld{simulated.NewWorl
 
 // scriptedMember is a server.Backend whose history the test writes.
 type scriptedMember struct {
-	process *simulated.Process
-	loop    *simulated.Loop
-	server  *server.Server
+	// answersCommits acknowledges each commit at once, without applying it.
+	answersCommits bool
+	process        *simulated.Process
+	loop           *simulated.Loop
+	server         *server.Server
 
 	// history holds the tree of each version, and oldestVersion the first that has not expired.
 	history       []tree.Tree
@@ -167,6 +169,10 @@ func (m *scriptedMember) ReadIndex(_ *wire.ReadIndex, done func(*wire.ReadIndexR
 // Commit never completes, like a commit whose leader has died.
 func (m *scriptedMember) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) func() {
 	m.commitCount++
+	if m.answersCommits {
+		done(&wire.CommitReply{Version: m.server.Version()}, nil)
+		return nil
+	}
 	m.finishCommit, m.commitBodies = done, append(m.commitBodies, string(message.Body))
 	return func() { m.withdrawalCount++ }
 }

@@ -64,9 +64,16 @@ type rateQueue struct {
 	commits              list.List // of *queuedCommit
 	callCount, byteCount int
 	timer                event.Timer
-	// reservedCount calls may be sent, interval apart, from nextTime on.
-	reservedCount      int
-	nextTime, interval time.Duration
+	// next is requested once current has started, and not before requestTime.
+	current, next          reservation
+	isRequestOpen          bool
+	requestTime, roundTrip time.Duration
+}
+
+// reservation lets count calls be sent, interval apart, from sendTime on.
+type reservation struct {
+	count              int
+	sendTime, interval time.Duration
 }
 
 // queuedCommit is the Request.queue of its request.
@@ -175,42 +182,53 @@ func (c *queuedCommit) describeTimeout() error {
 // releaseCommits sends the commits that are due, and then waits, reserves more, or removes the queue.
 func (q *rateQueue) releaseCommits() {
 	t, now := q.table, q.table.loop.Now()
-	for q.commits.Len() > 0 && q.reservedCount > 0 && q.nextTime <= now {
-		next, _ := q.commits.Front().Value.(*queuedCommit)
-		if now > next.lastSendTime {
-			next.request.Fail(next.describeTimeout())
+	for q.commits.Len() > 0 {
+		if q.current.count == 0 && q.next.count > 0 {
+			q.current, q.next, q.requestTime = q.next, reservation{}, q.next.sendTime
+		}
+		if q.current.count == 0 || q.current.sendTime > now {
+			break
+		}
+		first, _ := q.commits.Front().Value.(*queuedCommit)
+		if now > first.lastSendTime {
+			first.request.Fail(first.describeTimeout())
 			continue
 		}
-		count := min(next.callCount, q.reservedCount)
-		q.reservedCount, q.nextTime = q.reservedCount-count, q.nextTime+time.Duration(count)*q.interval
-		next.remove(next.request)
-		next.resume()
+		count := min(first.callCount, q.current.count)
+		q.current.count, q.current.sendTime = q.current.count-count, q.current.sendTime+time.Duration(count)*q.current.interval
+		first.remove(first.request)
+		first.resume()
 	}
+	q.timer.Stop()
 	switch {
+	case q.commits.Len() > 0 && q.current.count > 0:
+		q.timer.Reset(max(q.current.sendTime-now, minReleaseInterval))
+	case q.isRequestOpen:
 	case q.commits.Len() == 0:
 		delete(t.queues, q.key)
-	case q.reservedCount > 0:
-		q.timer.Reset(max(q.nextTime-now, minReleaseInterval))
-	default:
+	case now < q.requestTime:
+		q.timer.Reset(q.requestTime - now)
+	}
+	if count := q.callCount - q.current.count; count > 0 && q.next.count == 0 && !q.isRequestOpen && now >= q.requestTime {
+		q.isRequestOpen, q.requestTime = true, now
 		t.reserver.Reserve(&wire.Reserve{
-			Timeout: reserveTimeout, User: q.key.user, Prefixes: q.prefixes, Count: uint32(q.callCount), IsLarge: q.key.isLarge,
+			Timeout: reserveTimeout, User: q.key.user, Prefixes: q.prefixes, Count: uint32(count), RoundTrip: q.roundTrip, IsLarge: q.key.isLarge,
 		}, q.adoptReservation)
 	}
 }
 
 // adoptReservation sends all commits after an error, because the member enforces the limit.
 func (q *rateQueue) adoptReservation(reply *wire.ReserveReply, err error) {
+	t, now := q.table, q.table.loop.Now()
+	q.isRequestOpen, q.roundTrip = false, now-q.requestTime
 	if err != nil || reply.Interval <= 0 {
-		reply = &wire.ReserveReply{Count: math.MaxInt32}
-	}
-	t, delay := q.table, min(reply.Delay, flow.MaxReservationDelay)
-	q.reservedCount, q.nextTime, q.interval = int(reply.Count), t.loop.Now()+delay, reply.Interval
-	if endTime := q.nextTime + rateQueueLinger; reply.Interval > 0 && (delay > 0 || q.reservedCount < q.callCount) {
-		t.endTimes[q.key.user] = max(t.endTimes[q.key.user], endTime)
-	}
-	if delay > 0 {
-		q.timer.Reset(delay)
+		q.current = reservation{count: math.MaxInt32}
 	} else {
-		q.releaseCommits()
+		q.requestTime = now + min(reply.Delay, flow.MaxReservationDelay)
+		q.next = reservation{count: int(reply.Count), sendTime: q.requestTime, interval: reply.Interval}
+		if reply.Delay > 0 || q.next.count < q.callCount {
+			t.endTimes[q.key.user] = max(t.endTimes[q.key.user], q.requestTime+rateQueueLinger)
+		}
 	}
+	q.releaseCommits()
 }

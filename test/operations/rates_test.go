@@ -45,18 +45,19 @@ func (r rateTest) runCalls(count int, call func(session *client.Session, index i
 	return errs
 }
 
-// requireSlowed checks only the least duration, which no load on the machine can lower.
+// requireSlowed checks only the least duration, which no load on the machine can lower. Each of three
+// members may admit a burst, because a relay's first commits pass a follower while it dials the leader.
 func requireSlowed(t *testing.T, name string, count, rate int, write func() error) {
 	t.Helper()
 	start := time.Now()
 	requireNoError(t, write())
-	if elapsed, least := time.Since(start), time.Duration(count-1)*time.Second/time.Duration(rate)-2*flow.RateBurst; elapsed < least {
+	if elapsed, least := time.Since(start), time.Duration(count-1)*time.Second/time.Duration(rate)-4*flow.RateBurst; elapsed < least {
 		t.Errorf("%d calls of %s took %s at a rate of %d, expected at least %s", count, name, elapsed, rate, least)
 	}
 }
 
 func TestRateCoversEveryWritePath(t *testing.T) {
-	const count, rate = 60, 100
+	const count, rate = 90, 100
 	r := startRateTest(t, layout{memberCount: 3, brokerCount: 4, fanout: 2})
 	r.runAdminCommand(0, "grant", secondUser, "job/1/", "--rate", fmt.Sprint(rate))
 	for _, test := range []struct {

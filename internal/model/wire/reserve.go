@@ -17,6 +17,8 @@ type Reserve struct {
 	Prefixes []string
 	// Count is the total CommitLoad.CallCount of the waiting commits.
 	Count uint32
+	// RoundTrip is that of the previous Reserve, or zero. The reservation must last until the next one arrives.
+	RoundTrip time.Duration
 	// IsLarge is set for large commits. A member's child sets IsForwarded if they will pass through
 	// a follower, so that the leader counts them now.
 	IsLarge, IsForwarded bool
@@ -34,11 +36,12 @@ func (m *Reserve) Code(c *Codec) {
 	Uint(c, &m.User)
 	Slice(c, &m.Prefixes, kv.MaxCommitOperations*2, (*Codec).String)
 	Uint(c, &m.Count)
+	c.Duration(&m.RoundTrip)
 	c.Bool(&m.IsLarge)
 	c.Bool(&m.IsForwarded)
 }
 
-// ReserveReply lets Count commits be sent, Interval apart. The first is due after Delay, which may be negative.
+// ReserveReply lets Count commits be sent, Interval apart. The first is due after Delay.
 // If Count is zero, the broker asks again after Delay. Interval is zero if no limit applies.
 type ReserveReply struct {
 	Count           uint32

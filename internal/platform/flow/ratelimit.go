@@ -5,9 +5,8 @@ import "time"
 const (
 	// RateBurst is the time whose commits a RateLimit admits at once.
 	RateBurst = 100 * time.Millisecond
-	// reservationLength bounds one reservation, so brokers take short turns. It is also how far
-	// in the past one may start, which makes up for the round trip between two of one broker.
-	reservationLength = 10 * time.Millisecond
+	// A reservation lasts minReservationLength plus two of its broker's round trips, so brokers take short turns.
+	minReservationLength, maxReservationLength = 10 * time.Millisecond, 500 * time.Millisecond
 	// MaxReservationDelay bounds the time for which a reservation can outlast a change of its rate.
 	MaxReservationDelay = time.Second
 )
@@ -35,19 +34,19 @@ func (l *RateLimit) Admit(count int, interval, now time.Duration) {
 func (l *RateLimit) GetStartTime() time.Duration { return l.admitTime - RateBurst/2 }
 
 // Reserve schedules up to count commits, from delay on, and not before startTime. If reservedCount is zero, the caller asks again after delay.
-func (l *RateLimit) Reserve(count int, interval, startTime, now time.Duration) (reservedCount int, delay time.Duration) {
-	delay = max(l.reserveTime, l.GetStartTime(), startTime, now-reservationLength) - now
+func (l *RateLimit) Reserve(count int, interval, roundTrip, startTime, now time.Duration) (reservedCount int, delay time.Duration) {
+	delay = max(l.reserveTime, l.GetStartTime(), startTime, now) - now
 	// With a fixed bound, the brokers whose turns have just ended would take every opening.
 	l.lotteryTicket += 40503 // 2^16 divided by the golden ratio
 	if delay > MaxReservationDelay-MaxReservationDelay/2*time.Duration(l.lotteryTicket)>>16 {
 		return 0, MaxReservationDelay / 2
 	}
-	reservedCount = min(count, max(int(reservationLength/interval), 1))
+	reservedCount = min(count, max(int(min(minReservationLength+2*roundTrip, maxReservationLength)/interval), 1))
 	l.reserveTime = now + delay + time.Duration(reservedCount)*interval
 	return reservedCount, delay
 }
 
 // IsIdle reports whether l acts like the zero value.
 func (l *RateLimit) IsIdle(now time.Duration) bool {
-	return max(l.admitTime, l.reserveTime+reservationLength) <= now
+	return max(l.admitTime, l.reserveTime) <= now
 }

@@ -1,0 +1,46 @@
+package broker_test
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/transport"
+)
+
+func TestOneBrokerGetsTheWholeRateAtAnyRoundTrip(t *testing.T) {
+	const rate, commitCount = 200, 1000
+	for _, delay := range []time.Duration{0, 20 * time.Millisecond, 120 * time.Millisecond} {
+		w, member, _ := startGrantedChain(t, broker.Config{LinkDelay: transport.Delay{Base: delay}})
+		limited := writableGrant
+		limited.Rate, member.answersCommits = rate, true
+		member.setGrants(limited)
+		w.Run(time.Second)
+		c, startTime := w.connectUser(), w.Now()
+		sendCommits := func(count int) (refusedCount int) {
+			var ids []uint64
+			for range count {
+				body := wire.CommitBody{ID: wire.CommitID{Sequence: c.lastID}, Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: "own/a"}}}}
+				commit := buildCommit(body)
+				commit.Timeout = time.Minute
+				ids = append(ids, c.send(commit))
+			}
+			for _, id := range ids {
+				if err := c.receive(id, &wire.CommitReply{}); kv.CodeOf(err) == kv.CodeOverloaded {
+					refusedCount++
+				} else if err != nil {
+					t.Fatal(err)
+				}
+			}
+			return refusedCount
+		}
+		if count := sendCommits(sendCommits(commitCount)); count > 0 {
+			t.Errorf("with a delay of %s, %d commits were refused again", delay, count)
+		}
+		if elapsed, expected := w.Now()-startTime, commitCount*time.Second/rate; elapsed < expected*9/10 || elapsed > expected+5*delay+100*time.Millisecond {
+			t.Errorf("with a delay of %s, the commits took %s, expected about %s", delay, elapsed, expected)
+		}
+	}
+}
