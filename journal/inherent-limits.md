@@ -1,6 +1,6 @@
 # Known issues that are limits
 
-In each, a process would have to tell apart two situations that look the same to it and need opposite answers. None gives a wrong read or loses a write.
+In each, a process would have to tell apart two situations that look the same to it and need opposite answers. Only the last can give a wrong read or lose a write.
 
 ## A SIGTERM to every process can end a checkpoint step
 
@@ -44,3 +44,16 @@ A longer wait for the second relay would lower the frequency, and delay every re
 Stated in docs/redis.md. After a failure, a client that sends 16 KiB in every iteration of its event loop is either draining one long pipeline, whose writes must be refused,
 or issuing new writes. RESP has no mark between them, and the bytes and their timing are the same. [Measured](redis-failed-pipelines.md#node-redis): 0.8.0 served 39 of 40 new pipelines,
 and therefore also applied 984 of 1,000 writes behind a failure. Ending the connection does not help, since node-redis sends its unsent commands on the next one.
+
+## An undetected rollback beside a lost disk
+
+Stated in docs/consistency.md. Of three voters, A has its disk, B an empty one, and C has rebooted. No other member that they list answers with anything newer.
+
+| History | They must |
+|---|---|
+| A stopped, B lost its disk, and C rebooted, with no write in between | Resume. Nothing is lost |
+| A stopped. B and C committed writes, or replaced A by a new machine. Then B lost its disk, and C was restored from a copy made when A stopped | Refuse |
+
+The three disks, witnesses and cluster files have the same bytes in both, so no protocol among them can differ. Refusing both would make every power loss that destroys one disk need an operator
+and a new store ID. A successor that A's or C's disk lists [is awaited](bugs/former-voters-recover-old-membership.md), which covers every swap to a spare that existed then.
+For any other, stopping the replaced machine or copying its denial to the members prevents the second history. With five voters, it takes three bad disks.

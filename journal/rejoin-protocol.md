@@ -38,7 +38,8 @@ avoids. The old leader campaigns at once to keep it short. The steps are in `int
 - A disk that was rolled back, emptied or corrupted is *bad* until its member has recovered.
 - **Safe** while at most one disk is bad at a time, or while all bad disks are *known* to be: empty, corrupt, or behind
   a surviving witness. (That last verdict is persisted by the first write after opening. A crash before it makes the
-  rollback an undetected one.) An undetected rollback plus a second bad disk can lose entries.
+  rollback an undetected one.) An undetected rollback beside other bad disks is safe while they are
+  together no majority of the voters. [Otherwise it can lose entries](inherent-limits.md#an-undetected-rollback-beside-a-lost-disk).
 - **Live** once a majority of recovered members is connected, or a majority plus one with a majority undamaged. So with
   3 members, a reboot while another member is down stops writes until that one returns, or until a forced recovery.
 - This entry takes the voters as fixed. [membership-changes.md](membership-changes.md) has the rules for changing them.

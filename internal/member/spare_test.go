@@ -12,6 +12,7 @@ import (
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/model/admin"
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
@@ -276,4 +277,72 @@ func TestSparesAndReplacementsNeedLevel7(t *testing.T) {
 	} {
 		requireRefusal(t, completeChange(c, request), "need feature level 7")
 	}
+}
+
+func TestFormerVotersWithTwoBadDisksAwaitTheirSpare(t *testing.T) {
+	c, voters, spare := startClusterWithSpare(t, 1, 3)
+	stale, emptied, rolledBack := voters[0], voters[1], voters[2]
+	oldDisk := rolledBack.copyDisk()
+	stale.kill(true)
+	spare.waitForRoles(3, stale.name)
+	spare.putMany("swapped", 3)
+	spare.kill(false)
+	emptied.cutPower()
+	rolledBack.cutPower()
+	emptied.disk, rolledBack.disk = vfs.NewCrashableMem(), oldDisk
+	for _, m := range voters {
+		m.start()
+	}
+	if c.world.RunUntil(10*time.Second, func() bool { return stale.health.HasLeader }) {
+		t.Fatal("the former voters elected a leader without the promoted spare")
+	}
+	requireAwaitedMembers(t, rolledBack, spare.name)
+	spare.start()
+	c.requireConvergence()
+}
+
+func TestFormerVotersElectNoSecondLeaderInPartition(t *testing.T) {
+	c, voters, first := startClusterWithSpare(t, 1, 3)
+	second := c.addSpare("s2")
+	c.requireConvergence()
+	stale, emptied, rolledBack := voters[0], voters[1], voters[2]
+	oldDisk := rolledBack.copyDisk()
+	for _, failed := range voters[:2] {
+		failed.kill(true)
+		if !c.world.RunUntil(2*DefaultSpareDelay, func() bool {
+			known := rolledBack.replica.network.Known
+			return known.CountVoters() == 3 && slices.Contains(known.ListNames(known.ListSpares()), failed.name)
+		}) {
+			t.Fatalf("%s was not replaced", failed.name)
+		}
+	}
+	rolledBack.cutPower()
+	c.world.Run(time.Second) // Its pings in flight would announce the current members.
+	emptied.disk, emptied.witness, rolledBack.disk = vfs.NewCrashableMem(), vfs.NewMem(), oldDisk
+	for _, m := range voters {
+		c.blockLink(m, first)
+		c.blockLink(m, second)
+		m.start()
+	}
+	if c.world.RunUntil(10*time.Second, func() bool { return stale.health.HasLeader }) {
+		t.Fatal("the former voters elected a second leader")
+	}
+	requireAwaitedMembers(t, rolledBack, first.name, second.name)
+	c.waitForLeader().putMany("current", 3)
+}
+
+func TestForcedRecoveryOverridesAwaitedSpare(t *testing.T) {
+	c, voters, spare := startClusterWithSpare(t, 1, 3)
+	c.requireConvergence()
+	for _, m := range c.members {
+		m.cutPower()
+	}
+	voters[1].disk = vfs.NewCrashableMem()
+	for _, m := range voters {
+		m.start()
+	}
+	c.world.Run(10 * time.Second)
+	requireAwaitedMembers(t, voters[0], spare.name)
+	c.requireNoError(voters[0].requestForce(event.RoleAdmin))
+	c.waitForLeader().putMany("forced", 3)
 }

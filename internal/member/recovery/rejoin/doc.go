@@ -32,8 +32,8 @@
 //
 // Any members may crash, lose their witnesses or be cut off, at any time. Messages may be
 // lost, delayed, duplicated and reordered. A disk that was rolled back or emptied is bad
-// until its member completes step 5. No acknowledged entry that a good disk holds is lost
-// while all bad disks but one are known to be damaged (empty, provisional, corrupt, or behind their witness).
+// until its member completes step 5. No acknowledged entry is lost while all bad disks but one are known to be damaged (empty,
+// provisional, corrupt, or behind their witness), unless a majority of some membership is bad and one of them is undetected.
 // Writes resume once a majority of recovered members, or a quorum, is connected.
 //
 // # Membership changes
@@ -45,6 +45,9 @@
 // Two voters share only one member with a majority of three. So their learners must answer too,
 // and a removal that leaves them is committed by both. Reserved epochs travel with all
 // messages, so whoever knows of change n+2 also knows every epoch that a quorum of n reserved.
+//
+// A rolled-back disk and a damaged one can together hide any number of changes. So a quorum with a bare undamaged majority,
+// not all of it recovered, also needs the learners. That finds a promotion of any learner that the quorum knows.
 //
 // A voter may become a learner, with its Raft ID and its log, if that leaves at least three voters.
 //

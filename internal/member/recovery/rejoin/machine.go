@@ -18,11 +18,9 @@ type Config struct {
 	MinGeneration uint64
 }
 
-// listPolled returns the members whose answers count: the voters, and then the learners if there are
-// two voters. A majority of three shares only one member with those two, and its disk may be the bad one.
-// A provisional voter also polls the learners, which may hold the only copy of the store.
-func (c *Config) listPolled(isProvisional bool) []uint64 {
-	if (len(c.Voters) == 2 || isProvisional) && slices.Contains(c.Voters, c.ID) {
+// listPolled returns the members whose answers may count: the voters, and for a voter then the learners. See countAwaited.
+func (c *Config) listPolled() []uint64 {
+	if slices.Contains(c.Voters, c.ID) {
 		return slices.Concat(c.Voters, c.Learners)
 	}
 	return c.Voters
@@ -97,7 +95,7 @@ func New(config Config, disk Disk) *Machine {
 // id may change only while the disk is empty or provisional.
 func (m *Machine) SetMembers(id uint64, voters, learners []uint64) {
 	m.config.ID, m.config.Voters, m.config.Learners = id, voters, learners
-	m.polled = m.config.listPolled(m.isProvisional)
+	m.polled = m.config.listPolled()
 	m.answers = make([]answer, len(m.polled))
 	if !m.IsRecovered() && slices.Equal(voters, []uint64{id}) {
 		m.hasLeader = false // No member can lead, and no Tick follows to report that.
@@ -141,7 +139,7 @@ func (m *Machine) ListAwaited() []uint64 {
 		return []uint64{m.config.ID}
 	}
 	var silent, damaged []uint64
-	for index, member := range m.polled {
+	for index, member := range m.polled[:m.countAwaited()] {
 		if a := m.answers[index]; a.remainingTicks == 0 || m.holdsOtherStore(a.disk) || a.disk.Store == 0 && m.needsInitialAnswer(member) {
 			silent = append(silent, member)
 		} else if index < len(m.config.Voters) && !m.isUndamaged(a.disk) {
@@ -242,7 +240,7 @@ func (m *Machine) buildPoll() Message {
 }
 
 func (m *Machine) sendPolls(output *Output) {
-	for _, member := range m.polled {
+	for _, member := range m.polled[:m.countAwaited()] {
 		if member != m.config.ID {
 			output.Messages = append(output.Messages, Envelope{To: member, Message: m.buildPoll()})
 		}
@@ -332,19 +330,21 @@ func (m *Machine) holdsOtherStore(disk Disk) bool {
 	return disk.Store != m.state.Store && disk.Store != 0 && m.state.Store != 0
 }
 
-// hasQuorum reports whether the voters of this store whose disks satisfy isMet include
-// a good disk of every majority, of this membership and of the previous and the next one.
-// A learner needs no spare answer, because only recovered voters answer it. One undamaged disk of an unrecovered
-// voter may be rolled back, so it does not count unless all voters do, which leaves no other copy to wait for.
-func (m *Machine) hasQuorum(isMet func(Disk) bool) bool {
-	for _, a := range m.answers[len(m.config.Voters):] {
-		// A learner's answer shows that it knows of no promotion. Its log does not bound the floor.
-		a.disk.Last = (Position{})
-		if a.remainingTicks == 0 || m.isUndamaged(a.disk) && !isMet(a.disk) {
-			return false
-		}
+// countAwaited returns how many of polled must be asked now. The learners must, because one may have become a voter, if:
+//   - There are two voters. A majority of three shares only one member with them, and its disk may be the bad one.
+//   - Only a bare majority is undamaged, and one of its disks may be rolled back. That voter and the damaged ones may have promoted it.
+//   - The member is provisional. A learner may then hold the only copy of the store.
+func (m *Machine) countAwaited() int {
+	answerCount, undamagedCount, hasUnverifiedDisk := m.countVoterAnswers(func(Disk) bool { return true })
+	voterCount := len(m.config.Voters)
+	if voterCount == 2 || m.isProvisional || answerCount == voterCount && undamagedCount < voterCount && undamagedCount == m.countMajority() && hasUnverifiedDisk {
+		return len(m.polled)
 	}
-	answerCount, undamagedCount, hasUnverifiedDisk := 0, 0, false
+	return voterCount
+}
+
+// countVoterAnswers counts the voters of this store whose disks satisfy isMet. An unverified disk is the undamaged one of an unrecovered voter.
+func (m *Machine) countVoterAnswers(isMet func(Disk) bool) (answerCount, undamagedCount int, hasUnverifiedDisk bool) {
 	for _, a := range m.listVoterAnswers() {
 		if a.remainingTicks > 0 && a.disk.Store == m.state.Store && isMet(a.disk) {
 			answerCount++
@@ -354,6 +354,22 @@ func (m *Machine) hasQuorum(isMet func(Disk) bool) bool {
 			}
 		}
 	}
+	return answerCount, undamagedCount, hasUnverifiedDisk
+}
+
+// hasQuorum reports whether the voters of this store whose disks satisfy isMet include
+// a good disk of every majority, of this membership and of the previous and the next one.
+// A learner needs no spare answer, because only recovered voters answer it. One undamaged disk of an unrecovered
+// voter may be rolled back, so it does not count unless all voters do, which leaves no other copy to wait for.
+func (m *Machine) hasQuorum(isMet func(Disk) bool) bool {
+	for _, a := range m.answers[len(m.config.Voters):m.countAwaited()] {
+		// A learner's answer shows that it knows of no promotion. Its log does not bound the floor.
+		a.disk.Last = (Position{})
+		if a.remainingTicks == 0 || m.isUndamaged(a.disk) && !isMet(a.disk) {
+			return false
+		}
+	}
+	answerCount, undamagedCount, hasUnverifiedDisk := m.countVoterAnswers(isMet)
 	switch majority := m.countMajority(); {
 	case answerCount == len(m.config.Voters) || !slices.Contains(m.config.Voters, m.config.ID):
 		return undamagedCount >= majority

@@ -100,6 +100,9 @@ func (m *model) isQuorum(index, receivers uint8) bool {
 	if voterCount == 2 && voters&(1<<index) != 0 {
 		return receivers|1<<index == voters || receivers|1<<index == voters|learners
 	}
+	if learners != 0 && voters&(1<<index) != 0 && m.bounds.diskLosses > 0 && receivers|1<<index == voters|learners {
+		return true
+	}
 	return receivers&^voters == 0 && bits.OnesCount8(receivers) == voterCount/2+1
 }
 

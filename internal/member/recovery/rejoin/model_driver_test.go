@@ -21,7 +21,7 @@ const (
 	trustsUnrecoveredDisk        // an unrecovered voter answers like a recovered one
 	rollsBackManyDisks           // more than one undetected bad disk, which is outside the fault model
 	ignoresMembership            // a peer's newer membership is not adopted
-	ignoresLearners              // two voters are a quorum without their learners
+	ignoresLearners              // no quorum awaits the learners
 	acknowledgesRemoval          // a member acknowledges its own removal, which leaves two voters
 	ordersByGeneration           // a log has the generation of its store, even if that has elected no leader
 	believesAnyDisk              // a store counts as current on a member whose cluster file does not name it
@@ -124,7 +124,7 @@ func (m *model) loadMachine(index uint8) *Machine {
 	if m.bounds.bootstraps > 0 && m.readDisk(index).IsProvisional() {
 		m.machine = *New(m.machine.config, m.readDisk(index))
 	}
-	m.machine.polled = m.machine.config.listPolled(false)
+	m.machine.polled = m.machine.config.listPolled()
 	m.machine.answers = m.scratch[:len(m.machine.polled)]
 	for position, id := range m.machine.polled {
 		m.scratch[position] = answer{}
@@ -166,8 +166,8 @@ func (m *model) storeMachine(index uint8, machine *Machine) {
 		*held = packedAnswer{}
 		if voter != int(index) && a.remainingTicks > 0 {
 			*held = m.projectAnswer(machine, a)
-			// With fewer members a voter's quorum is all voters, recovered or not.
-			held.isRecovered = a.isRecovered && held.nonce != 0 && m.memberCount == maxMembers
+			// With fewer members and no learner, a voter's quorum is all voters, recovered or not.
+			held.isRecovered = a.isRecovered && held.nonce != 0 && (m.memberCount == maxMembers || m.learnerCount > 0 || m.demotesVoters)
 		}
 	}
 	if machine.forced != nil {

@@ -127,8 +127,14 @@ func (m *model) checkSafety() {
 // mustServe reports whether the members in connected, a bit set, are promised to serve on their own.
 func (m *model) mustServe(connected uint8) bool {
 	if m.bounds.changes > 0 {
-		// The purpose of a spare is that no recovery awaits the demoted voter.
-		return (connected == 1<<m.memberCount-1 || m.demotesVoters) && m.hasUndamagedMajorities(connected)
+		// The purpose of a spare is that no recovery awaits the demoted voter, unless a damaged disk and a missing witness coincide.
+		hasDamagedDisk, hasUnverifiedDisk := false, false
+		for index := range m.memberCount {
+			isConnected := connected&(1<<index) != 0
+			hasDamagedDisk = hasDamagedDisk || isConnected && !m.isUndamaged(index)
+			hasUnverifiedDisk = hasUnverifiedDisk || isConnected && m.isUndamaged(index) && !m.isRecovered(index)
+		}
+		return (connected == 1<<m.memberCount-1 || m.demotesVoters && (!hasDamagedDisk || !hasUnverifiedDisk)) && m.hasUndamagedMajorities(connected)
 	}
 	var connectedCount, undamagedCount, recoveredCount, logCount int
 	for index := range m.memberCount {

@@ -304,3 +304,38 @@ func TestModelNeedsFloorBeforeOwnRemoval(t *testing.T) {
 		}
 	}
 }
+
+// B replaces A by the spare D while A hears nothing of it. Then B loses its disk, and C returns with its first one.
+func TestModelNeedsSpareBesideTwoBadDisks(t *testing.T) {
+	for variant, expected := range map[defect]string{noDefect: "", ignoresLearners: "acknowledged entry is lost"} {
+		s := script{newModel(&scenario{
+			memberCount: 4, learnerCount: 1, demotesVoters: true, extraBadCount: 1, allowsRollback: true,
+			bounds: budget{changes: 2, diskLosses: 2, elections: 2}, defect: variant,
+		})}
+		replicateLog := func() {
+			last := s.entryCount - 1
+			for _, action := range []action{actionAppend, actionApply} {
+				for _, index := range []uint8{memberB, memberC, memberD} {
+					s.applyIfEnabled(step{action: action, member: index, argument: last, last: last * uint8(countTrue(action == actionAppend))})
+				}
+			}
+		}
+		s.campaign(memberB, memberC)
+		replicateLog()
+		for _, subject := range []uint8{memberD, memberA} {
+			s.applyIfEnabled(step{action: actionChange, member: memberB, argument: subject})
+			replicateLog()
+		}
+		isReplaced := s.entries[firstWrite+3].isCommitted
+		s.applyIfEnabled(step{action: actionWipe, member: memberB})
+		s.applyIfEnabled(step{action: actionRollBack, member: memberC})
+		for range 2 * phaseRecovered {
+			s.pollMembers(memberB, memberA, memberC)
+			s.pollMembers(memberC, memberA, memberB)
+		}
+		s.campaign(memberA, memberB, memberC)
+		if violation, _, _ := strings.Cut(s.violation, ":"); violation != expected || !isReplaced {
+			t.Errorf("defect %d: violation is %q and isReplaced is %t, expected %q after a committed replacement", variant, s.violation, isReplaced, expected)
+		}
+	}
+}
