@@ -46,7 +46,7 @@ to repeat. The other nodes learn of the member from the store.`,
 			added.IsLearner, added.IsSpare = true, *isSpare
 		}
 		if err == nil && added.IsSpare {
-			_, err = admin.ListMemberNames(ctx)
+			err = checkSpareSupport(ctx, admin)
 		}
 		if err == nil && arguments[0] != added.Name {
 			err = prepareMember(command, cluster, added)
@@ -62,6 +62,18 @@ to repeat. The other nodes learn of the member from the store.`,
 		return printChange(command, result, "Added member "+added.Name+".", added.Name+" is already a member.")
 	})
 	return command
+}
+
+// checkSpareSupport refuses a spare while any connected broker could not read a cluster file that has one.
+func checkSpareSupport(ctx context.Context, admin *adminclient.Client) error {
+	if _, err := admin.ListMemberNames(ctx); err != nil {
+		return err
+	}
+	if names := admin.ListBrokersWithoutRoster(ctx); len(names) > 0 {
+		return fmt.Errorf("nothing changed: release 0.8.0 refuses a cluster file with a spare, and these brokers run it or are below one that does: %s; "+
+			"finish the upgrade first", abbreviateHostList(names))
+	}
+	return nil
 }
 
 func newMemberReplaceCommand() *cobra.Command {
@@ -135,7 +147,7 @@ func checkDenialSupport(ctx context.Context, command *cobra.Command, admin *admi
 	}
 	if memberNames, err = admin.ListMemberNames(ctx); err == nil {
 		// After the removal, a broker that knew no other member would be absent from the survey.
-		if advice := describeBrokersWithoutRoster(ctx, admin); advice != "" {
+		if advice := describeBrokersWithoutRoster(ctx, admin, getClusterFile(command)); advice != "" {
 			command.PrintErrf("This change needs one more step once it has completed. %s\n", advice)
 		}
 	}

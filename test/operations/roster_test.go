@@ -174,4 +174,7 @@ func TestDenialNamesOldBrokersDuringUpgrade(t *testing.T) {
 	d.waitForOutput(func() string { return d.runAdminCommand(0, "cert", "deny", "compute6") },
 		"does not apply on all nodes yet", "from the store: compute[2-4,6].", "Copy the updated cluster file to every broker")
 	requireContains(t, d.runAdminCommand(2, "member", "remove", "kv1", "--deny"), "needs one more step", "compute[2-4,6]")
+	requireContains(t, d.runAdminCommand(2, "member", "add", "kv2=127.0.0.1:1", "--spare"), "nothing changed", "finish the upgrade first")
+	requireNoError(t, config.SetStoreGeneration(d.ClusterFile, 1))
+	requireContains(t, d.runAdminCommand(0, "cert", "deny", "compute6"), "Upgrade them")
 }
