@@ -56,4 +56,4 @@ Stated in docs/consistency.md. Of three voters, A has its disk, B an empty one, 
 
 The three disks, witnesses and cluster files have the same bytes in both, so no protocol among them can differ. Refusing both would make every power loss that destroys one disk need an operator
 and a new store ID. A successor that A's or C's disk lists [is awaited](bugs/former-voters-recover-old-membership.md), which covers every swap to a spare that existed then.
-For any other, stopping the replaced machine or copying its denial to the members prevents the second history. With five voters, it takes three bad disks.
+For any other, stopping the replaced machine or copying its denial to the members prevents the second history, and `member replace` asks for both. With five voters, it takes three bad disks.

@@ -82,7 +82,7 @@ func newMemberReplaceCommand() *cobra.Command {
 		Short: "Replace a member, running or not, by a new machine or a spare",
 		Long: `Give NEW the role of OLD, remove OLD, and deny its certificates. With an address, the command
 first lists NEW in the cluster file and issues its credentials. Copy both to that machine, and
-start it with an empty data directory. No other node needs a file or a restart.
+start it with an empty data directory. No node needs a restart, and no broker a file.
 
 The command waits until NEW has caught up, and is safe to interrupt and to repeat.
 It deletes OLD from the cluster file and the credentials directory.`,
@@ -104,10 +104,15 @@ It deletes OLD from the cluster file and the credentials directory.`,
 			return err
 		}
 		recordRoles(command, result, successor.Name, oldName)
-		return printChange(command, result, fmt.Sprintf("Replaced member %s by %s. Stop %[1]s if it is running.", oldName, successor.Name),
-			fmt.Sprintf("%s has already replaced %s.", successor.Name, oldName))
+		return printChange(command, result, fmt.Sprintf("Replaced member %s by %s. %s", oldName, successor.Name, describeRetirement(oldName)),
+			fmt.Sprintf("%s has already replaced %s. %s", successor.Name, oldName, describeRetirement(oldName)))
 	})
 	return command
+}
+
+// describeRetirement returns the steps that keep a removed member from resuming the old membership with members that have lost their denials.
+func describeRetirement(name string) string {
+	return fmt.Sprintf("Stop %s if it is running, and erase its data directory.\nCopy the cluster file to the members, and reload them.", name)
 }
 
 // prepareReplacement changes no file unless the store can start or continue the replacement. It returns the successor.
@@ -185,15 +190,17 @@ The command is safe to interrupt and to repeat.`,
 		if err != nil {
 			return err
 		}
+		changedMessage := "Removed member " + name + "."
 		unchangedMessage := fmt.Sprintf("%q is not a member, so nothing changed.", name)
 		if *shouldDeny {
 			if err := denyRemovedMember(ctx, command, name); err != nil {
 				return err
 			}
 			recordRoles(command, result, "", name)
+			changedMessage += " " + describeRetirement(name)
 			unchangedMessage = fmt.Sprintf("%q is not a member, and its certificates are denied.", name)
 		}
-		return printChange(command, result, "Removed member "+name+".", unchangedMessage)
+		return printChange(command, result, changedMessage, unchangedMessage)
 	})
 	return command
 }

@@ -78,7 +78,7 @@ func TestAllMembersAreReplacedWithoutAnyPush(t *testing.T) {
 		requireNoError(t, err)
 		background.waitForProgress()
 	}
-	requireContains(t, d.runAdminCommand(0, "member", "replace", "kv3", "kv6"), "already replaced")
+	requireContains(t, d.runAdminCommand(0, "member", "replace", "kv3", "kv6"), "already replaced", "erase its data directory", "Copy the cluster file to the members")
 	d.stopNodes(d.Members[1:3]...)
 	current := d.Members[3:]
 	d.waitForMembership(current...)
