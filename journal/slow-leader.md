@@ -90,3 +90,14 @@ With three members, `TestShortLeaderLinkAndPausedFollowers` stayed slow for good
 Proposals resumed, and the queue was longer at each further attempt. The leader now restarts the handover in the same tick while the successor acknowledges entries. Six seeds of six pass.
 
 Open: with three members, `TestFollowersCatchUpWithSpareBandwidth/1.2` still handed over in one seed of three, near the end of the catch-up. Before, it did in all three.
+
+## A successor without the log
+
+On 12,100 brokers under overload, a leader chose a follower that was 145,000 versions behind, and refused all commits for over 5 s with nothing uncommitted. A follower that the log does not reach is idle,
+so it answers echoes soonest. It also passed for current: only held appends showed a lag, and a leader whose commits are late holds none. The restart above then continued for as long as that follower acknowledged anything.
+
+A successor must now have what was committed two ticks ago, and a handover restarts only if it has what was committed when the last attempt began. So commits are refused for at most two attempts longer than the majority needs for the queued log.
+In `TestHandoverDoesNotWaitForLaggingFollower`, the pause was 960 ms before.
+
+Not changed: a leader that is late only because it leads still hands over. Send windows hold the load at the leader's capacity, so its rate looks the same as that of a link which has become short.
+With equal links and a lasting overload, a simulation had 3 handovers in the first 40 s and one more in the next 140 s, and commits continued at the same rate. A longer backoff was therefore not built.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/checkpoint"
@@ -37,7 +38,7 @@ type leaderMonitor struct {
 	*raftState
 	election         *election
 	contacts         *contactTracker
-	congestionWindow *flow.CongestionWindow
+	congestionWindow *congestionWindowMeter
 	getStream        func(*peernet.Peer) *appendStream
 	getTransfer      func(*peernet.Peer) *checkpoint.Transfer
 
@@ -50,6 +51,8 @@ type leaderMonitor struct {
 	hasSeenLeader bool
 	// successorID is the target of this slow leader's handover, or raft.None.
 	successorID uint64
+	// attemptIndex was the commit index when Raft last started that handover.
+	attemptIndex uint64
 	// appliedBytes and deliveredBytes, which is the sum over the peers, count from tickTime.
 	appliedBytes, deliveredBytes int
 	tickTime                     time.Duration
@@ -153,7 +156,15 @@ func (m *leaderMonitor) listComplaints() (complaints [][]uint64) {
 	return complaints
 }
 
-// handOverIfSlow chooses the current voter that the most followers name.
+func (m *leaderMonitor) hasAcknowledged(peer *peernet.Peer, index uint64) (hasIndex bool) {
+	m.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		hasIndex = hasIndex || raftID == peer.RaftID && progress.Match >= index
+	})
+	return hasIndex
+}
+
+// handOverIfSlow chooses the current voter that the most followers name. Commits are refused until it has the whole log, so it must
+// keep pace with the majority. A voter that the log does not reach is idle, and so answers echoes soonest.
 func (m *leaderMonitor) handOverIfSlow(complaints [][]uint64, stagingTime time.Duration) {
 	if len(complaints) == 0 || !m.ShouldHandOver(len(complaints), len(m.Members.ListVoters()), m.Loop.Now()) {
 		return
@@ -177,7 +188,8 @@ func (m *leaderMonitor) handOverIfSlow(complaints [][]uint64, stagingTime time.D
 				count++
 			}
 		}
-		if count > bestCount && m.contacts.isResponsive(peer.RaftID) && m.getStream(peer).isCurrent() && m.getTransfer(peer) == nil {
+		if count > bestCount && m.contacts.isResponsive(peer.RaftID) && m.getStream(peer).isCurrent() && m.getTransfer(peer) == nil &&
+			m.hasAcknowledged(peer, m.congestionWindow.lagIndex) {
 			best, bestCount = peer, count
 		}
 	}
@@ -191,19 +203,19 @@ func (m *leaderMonitor) handOverIfSlow(complaints [][]uint64, stagingTime time.D
 }
 
 func (m *leaderMonitor) startSlowHandover(successorID uint64) {
-	m.successorID = successorID
+	m.successorID, m.attemptIndex = successorID, m.HardState.GetCommit()
 	m.election.startHandover(successorID, base.ReasonSlow)
 }
 
-// continueHandover restarts a handover that Raft has just abandoned, if the successor is still receiving
-// the leader's queued log. New proposals would refill that queue, so that no handover could succeed.
+// continueHandover restarts a handover that Raft has just abandoned, if the successor is still receiving the leader's queued log,
+// at most one attempt behind the majority. New proposals would refill that queue, so that no handover could succeed.
 func (m *leaderMonitor) continueHandover() {
 	if m.election.isHandingOver() {
 		return
 	}
 	successor := m.network.FindID(m.successorID)
 	m.successorID = raft.None
-	if successor == nil || !m.IsLeader() {
+	if successor == nil || !m.IsLeader() || !m.hasAcknowledged(successor, m.attemptIndex) {
 		return
 	}
 	if appends := m.getStream(successor); appends.sentBytes > 0 && appends.stalledTicks < base.ElectionTicks/2 ||

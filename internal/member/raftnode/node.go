@@ -135,7 +135,7 @@ func (n *Node) createParts() {
 	n.confirmer = confirmer{raftState: state, answeredID: firstID, nextID: firstID}
 	n.monitor = leaderMonitor{
 		raftState: state, election: &n.election, contacts: contacts, getStream: n.messages.getStream, getTransfer: n.Sender.GetTransfer,
-		congestionWindow: congestionWindow, echoTimer: n.Loop.NewTimer(n.monitor.sendEchoes), rates: rateComparison{raftState: state},
+		congestionWindow: &n.messages.congestionWindow, echoTimer: n.Loop.NewTimer(n.monitor.sendEchoes), rates: rateComparison{raftState: state},
 	}
 	n.progress = progressMonitor{
 		raftState: state, election: &n.election, contacts: contacts, log: n.Log, appender: n.appender,
