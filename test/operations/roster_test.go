@@ -61,6 +61,7 @@ func TestAllMembersAreReplacedWithoutAnyPush(t *testing.T) {
 	d.requireRefusedChange(`"kv9" is not a member`, "replace", "kv9", "kv4=127.0.0.1:1")
 	d.requireRefusedChange("the same address", "replace", "kv1", "kv4="+d.Members[0].Address)
 	d.requireRefusedChange("both voters", "replace", "kv1", "kv2")
+	d.requireRefusedChange("rootcast member remove kv1 --deny", "replace", "kv1", "kv2")
 	if actual := d.readFile(d.ClusterFile); actual != original {
 		t.Fatalf("a refused replacement changed the cluster file to %q", actual)
 	}

@@ -198,7 +198,8 @@ func (s *changeStep) replaceMember(request admin.ReplaceRequest) (string, error)
 	case old.IsOutgoing() || successor.IsOutgoing():
 		return waitingForSwap, nil
 	case old.IsVoter && successor.IsVoter:
-		return "", newChangeRefusal("members %q and %q are both voters: expected a new member, a spare or a learner as the second", old.Name, successor.Name)
+		return "", newChangeRefusal("members %q and %q are both voters: expected a new member, a spare or a learner as the second; "+
+			`to finish an interrupted replacement, run "rootcast member remove %[1]s --deny"`, old.Name, successor.Name)
 	case successor.IsVoter:
 		return s.startChange(raftpb.ConfChangeRemoveNode, old, s.Members.RemoveMember(old.Name))
 	case (old.IsVoter || old.IsSpare) && s.checkMemory(successor.Name) != nil:
