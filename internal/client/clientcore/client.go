@@ -54,8 +54,10 @@ type Client struct {
 	PreferredIndex atomic.Int32
 
 	commitSequence atomic.Uint64
-	grants         grantHistory
-	pins           pinTable
+	// overloadedFenceCount is the number of calls in Fence.waitAfterOverload.
+	overloadedFenceCount atomic.Int64
+	grants               grantHistory
+	pins                 pinTable
 }
 
 // Attempt sends one request, whose Timeout field is timeout, on connection.
