@@ -54,10 +54,8 @@ type Client struct {
 	PreferredIndex atomic.Int32
 
 	commitSequence atomic.Uint64
-	// overloadedFenceCount is the number of calls in Fence.waitAfterOverload.
-	overloadedFenceCount atomic.Int64
-	grants               grantHistory
-	pins                 pinTable
+	grants         grantHistory
+	pins           pinTable
 }
 
 // Attempt sends one request, whose Timeout field is timeout, on connection.

@@ -14,9 +14,6 @@ import (
 // maxOperationOverheadBytes bounds the encoding of an operation apart from its key and value, and that of a commit's other fields.
 const maxOperationOverheadBytes = 48
 
-// The wait after an overload doubles between these bounds, for each fence of the client that waits.
-const minOverloadDelayPerFence, maxOverloadDelayPerFence = 25 * time.Microsecond, 100 * time.Microsecond
-
 // errNotMerged means that no attempt is in the log, and that only an ordinary commit gets the outcome of the writes.
 var errNotMerged = fmt.Errorf("%w: the fence's writes were not merged", kv.ErrUnavailable)
 
@@ -31,9 +28,6 @@ type Fence struct {
 	isMergeable, areWritesApplied bool
 	// isIdempotent is set if a repeated call may write again, so that no error needs to mention the writes.
 	isIdempotent bool
-	// overload is the last attempt's error if it matches kv.ErrOverloaded, and overloadDelay the bound of the last wait after one.
-	overload      error
-	overloadDelay time.Duration
 }
 
 // NewFence returns a call of client.Session.Fence.
@@ -90,19 +84,7 @@ func (f *Fence) RunWrites(ctx context.Context, sendCommit func(context.Context, 
 	return f.finishWrites(result, err)
 }
 
-// waitAfterOverload bounds the rate of a client's retries, however many ranks it has beyond the broker's memory. It reports false if ctx has ended.
-func (f *Fence) waitAfterOverload(ctx context.Context) bool {
-	client := f.Barrier.session.Client
-	fenceCount := time.Duration(client.overloadedFenceCount.Add(1))
-	defer client.overloadedFenceCount.Add(-1)
-	f.overloadDelay = min(max(2*f.overloadDelay, fenceCount*minOverloadDelayPerFence), fenceCount*maxOverloadDelayPerFence)
-	return client.Sleep(ctx, client.drawDuration(f.overloadDelay/2, f.overloadDelay))
-}
-
 func (f *Fence) sendAttempt(ctx context.Context, connection *Connection) error {
-	if f.overload != nil && !f.waitAfterOverload(ctx) {
-		return f.overload
-	}
 	if _, err := f.commit.refreshLogIndex(ctx, connection); err != nil {
 		return err
 	}
@@ -137,9 +119,6 @@ func (f *Fence) FinishAttempt(ctx context.Context, connection *Connection, err e
 
 func (f *Fence) finishAttempt(connection *Connection, err error) error {
 	b, commit, reply := f.Barrier, f.commit, &f.Reply
-	if f.overload = nil; errors.Is(err, kv.ErrOverloaded) {
-		f.overload = err
-	}
 	if err == nil && reply.Result == kv.CodeUnavailable {
 		connection.RecordLogIndex(reply.LogIndex, commit.attemptStartTime)
 		f.isMergeable, commit.bodyStore = false, 0
