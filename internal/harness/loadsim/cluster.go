@@ -95,6 +95,9 @@ type Cluster struct {
 	Members, Relays, Leaves []*Node
 	// PathDelays is added to the packets from the first name to the second.
 	PathDelays map[[2]string]time.Duration
+	// CallTimeout, unless it is zero, is when a caller gives up. AnsweredCommitCount counts the commits that succeeded before it.
+	CallTimeout         time.Duration
+	AnsweredCommitCount int
 
 	scale  Scale
 	logger *slog.Logger

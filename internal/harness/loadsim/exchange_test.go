@@ -53,7 +53,7 @@ func (c *Cluster) readAddresses(version uint64) {
 	readKeys := func(reader *client, keys [][]byte, done func()) {
 		openCount++
 		request := &wire.Read{Timeout: retry.FirstAttemptTimeout, Freshness: wire.Freshness{Version: version}, Keys: keys}
-		reader.call(request, new(wire.ReadReply), retry.Backoff{}, func() {
+		reader.call(request, new(wire.ReadReply), func() {
 			openCount--
 			done()
 		})

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/client/retry"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event/simulated"
@@ -49,9 +48,9 @@ func (c *client) fence(rank, size int, done func()) {
 			return
 		}
 		arrival := &wire.Arrive{Timeout: time.Minute, Name: request.Name, Round: reply.Round, Size: request.Size, Ranks: []uint32{request.Rank}, Ticket: request.Ticket}
-		c.call(arrival, &reply.Arrival, retry.Backoff{}, finishArrival)
+		c.call(arrival, &reply.Arrival, finishArrival)
 	}
-	c.call(request, &reply, retry.Backoff{}, finishArrival)
+	c.call(request, &reply, finishArrival)
 }
 
 // BenchmarkFence reports the simulated time and traffic of a large job's fence. See journal/fence-at-scale.md.

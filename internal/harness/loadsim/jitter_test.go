@@ -34,7 +34,7 @@ func TestLoadThatStartsOnASlowNetworkIsNotQueued(t *testing.T) {
 					request.Keys = append(request.Keys, fmt.Append(nil, "absent/", r.Random.Uint64()))
 				}
 				reader := r.load.clients[r.Random.IntN(r.scale.LeavesPerRelay)]
-				reader.call(request, new(wire.ReadReply), retry.Backoff{}, func() { finish(r.Now()) })
+				reader.call(request, new(wire.ReadReply), func() { finish(r.Now()) })
 			})
 			r.Run(2*time.Second + maxLatency)
 			median, p99 := reads.MeasureQuantile(0.5, startTime, r.Now()-maxLatency), reads.MeasureQuantile(0.99, startTime, r.Now()-maxLatency)

@@ -94,20 +94,27 @@ type client struct {
 	mergerID uint64
 }
 
-// call sends request, with the backoff of the real client, until it gets a reply that is no error.
-func (c *client) call(request wire.Request, reply wire.Message, backoff retry.Backoff, done func()) {
-	l := c.load
-	l.requestCount++
-	c.lastID++
-	c.calls[c.lastID] = func(messageType wire.Type, body []byte) {
-		if messageType == wire.TypeError {
-			l.cluster.Schedule(l.cluster.DrawDuration(backoff.NextRange()), func() { c.call(request, reply, backoff, done) })
-			return
+// call sends request, with the backoff of the real client, until it gets a reply that is no error, or Cluster.CallTimeout has passed.
+func (c *client) call(request wire.Request, reply wire.Message, done func()) {
+	l, startTime := c.load, c.load.cluster.Now()
+	var backoff retry.Backoff
+	var sendAttempt func()
+	sendAttempt = func() {
+		l.requestCount++
+		c.lastID++
+		c.calls[c.lastID] = func(messageType wire.Type, body []byte) {
+			switch {
+			case l.cluster.CallTimeout != 0 && l.cluster.Now()-startTime > l.cluster.CallTimeout:
+			case messageType == wire.TypeError:
+				l.cluster.Schedule(l.cluster.DrawDuration(backoff.NextRange()), sendAttempt)
+			default:
+				mustSucceed(l.codec.Parse(body, reply))
+				done()
+			}
 		}
-		mustSucceed(l.codec.Parse(body, reply))
-		done()
+		c.conn.Send(l.codec.AppendFrame(nil, c.lastID, request))
 	}
-	c.conn.Send(l.codec.AppendFrame(nil, c.lastID, request))
+	sendAttempt()
 }
 
 func (c *client) commit(operations []kv.Operation, done func(version uint64)) {
@@ -115,11 +122,12 @@ func (c *client) commit(operations []kv.Operation, done func(version uint64)) {
 	body := wire.CommitBody{RecentIndex: c.logIndex, Txn: kv.Txn{Operations: operations}}
 	copy(body.ID.Client[:], c.load.cluster.DrawValue(len(body.ID.Client)))
 	var reply wire.CommitReply
-	c.call(&wire.Commit{Timeout: retry.FirstAttemptTimeout, Body: c.load.codec.Append(nil, &body)}, &reply, retry.Backoff{}, func() {
+	c.call(&wire.Commit{Timeout: retry.FirstAttemptTimeout, Body: c.load.codec.Append(nil, &body)}, &reply, func() {
 		if reply.Result != kv.CodeOK {
 			panic(fmt.Sprintf("a commit has result %s: %s", reply.Result, reply.Message))
 		}
 		c.logIndex = max(c.logIndex, reply.LogIndex)
+		c.load.cluster.AnsweredCommitCount++
 		done(reply.Version)
 	})
 }
@@ -127,7 +135,7 @@ func (c *client) commit(operations []kv.Operation, done func(version uint64)) {
 func (c *client) read(key string, version uint64, finish func(now time.Duration)) {
 	var reply wire.ReadReply
 	request := &wire.Read{Timeout: retry.FirstAttemptTimeout, Freshness: wire.Freshness{Version: version}, Keys: [][]byte{[]byte(key)}}
-	c.call(request, &reply, retry.Backoff{}, func() {
+	c.call(request, &reply, func() {
 		if actual := reply.Items[0].Version; actual < version {
 			panic(fmt.Sprintf("key %q has version %d, expected at least %d", key, actual, version))
 		}

@@ -1,0 +1,60 @@
+//go:build !race
+
+package loadsim
+
+import (
+	"testing"
+	"time"
+)
+
+// limitCapacity gives every member a link for factor times the load, and returns the rate of commits that this allows.
+func (r *run) limitCapacity(factor float64) (commitsPerSecond float64, restore func()) {
+	leader := r.FindLeader()
+	usualBytesPerSecond := leader.Machine.BytesPerSecond
+	LimitLink(factor)(r.Cluster, leader)
+	setRate := func(bytesPerSecond float64) {
+		for _, n := range r.Members {
+			n.Machine.BytesPerSecond = bytesPerSecond
+		}
+	}
+	setRate(leader.Machine.BytesPerSecond)
+	return factor * r.scale.CommitsPerSecond, func() { setRate(usualBytesPerSecond) }
+}
+
+// measureCommitRate runs the cluster, and returns the rate of the commits that succeed within their timeout.
+func (r *run) measureCommitRate(duration time.Duration) float64 {
+	previousCount := r.AnsweredCommitCount
+	r.Run(duration)
+	rate := float64(r.AnsweredCommitCount-previousCount) / duration.Seconds()
+	r.t.Logf("%.0f commits a second, relays %s, elections %d", rate, r.DescribeMembers(), r.SumCounters().Elections-r.totals.Elections)
+	return rate
+}
+
+func TestOverloadedStoreCommitsAtItsCapacity(t *testing.T) {
+	const minUtilization = 0.7
+	r := startRun(t, *firstSeed)
+	r.CallTimeout = 5 * time.Second
+	capacity, restore := r.limitCapacity(0.6)
+	for range 4 {
+		if rate := r.measureCommitRate(r.CallTimeout); rate < minUtilization*capacity {
+			t.Errorf("%.0f commits a second succeeded, expected at least %g of %.0f", rate, minUtilization, capacity)
+		}
+	}
+	restore()
+	r.Run(reactionTime)
+	r.expectLatency("recovered", 1.5)
+}
+
+func TestBacklogOfAnOutageDrainsAtCapacity(t *testing.T) {
+	const minUtilization = 0.8
+	r := startRun(t, *firstSeed)
+	r.CallTimeout = 10 * time.Second
+	capacity, _ := r.limitCapacity(1.7)
+	r.pauseNodes(6*time.Second, r.ListFollowers()...)
+	r.measureCommitRate(2 * time.Second)
+	if rate := r.measureCommitRate(4 * time.Second); rate < minUtilization*capacity {
+		t.Errorf("%.0f commits a second succeeded, expected at least %g of %.0f", rate, minUtilization, capacity)
+	}
+	r.Run(recoveryTime)
+	r.measurePeriod("recovered", measuredTime)
+}
