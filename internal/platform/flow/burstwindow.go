@@ -8,8 +8,9 @@ import (
 const (
 	// burstQueueTime is the work that all brokers' merged commits together may queue at the members. Every handoff waits for about that long.
 	burstQueueTime = 15 * time.Millisecond
-	// A queue that has lasted for lastingBurstDuration, half of a fence's timeout, may add lastingBurstFactor times that.
-	lastingBurstDuration, lastingBurstFactor = 7500 * time.Millisecond, 4
+	// After urgencyStartTime, each urgencyStep of a queue adds burstQueueTime and the least limit once more, up to maxUrgency times. A noisy
+	// host thus slows only the start of a very large job, which ends well within a fence's timeout.
+	urgencyStartTime, urgencyStep, maxUrgency = time.Second, 2 * time.Second, 4
 	// A BurstWindow sends its limit in maxSpacedRoundTrip at least, if one request in flight allows that.
 	maxSpacedRoundTrip = 2 * burstQueueTime
 	// A BurstWindow samples the usual latency rarely, because a burst through other brokers raises it too.
@@ -82,13 +83,10 @@ func (w *BurstWindow) FinishRequest(byteCount int, startTime, now time.Duration,
 }
 
 func (w *BurstWindow) adaptLimit(byteCount int, latency, now time.Duration) {
-	allowedDelay := burstQueueTime
-	if now-w.queueStartTime >= lastingBurstDuration {
-		allowedDelay *= lastingBurstFactor
-	}
+	urgency := min(1+max(float64(now-w.queueStartTime-urgencyStartTime), 0)/float64(urgencyStep), maxUrgency)
 	// growth is the relative change of the limit in one round trip.
-	growth := min(max(math.Sqrt(float64(w.usualLatency.value*5/4+allowedDelay)/float64(latency)), 0.5), 2) - 1
-	w.extraBytes = max(w.extraBytes+growth*min(float64(byteCount), w.getLimit()), 0)
+	growth := min(max(math.Sqrt((float64(w.usualLatency.value*5/4)+urgency*float64(burstQueueTime))/float64(latency)), 0.5), 2) - 1
+	w.extraBytes = max(w.extraBytes+growth*min(float64(byteCount), w.getLimit()), (urgency-1)*float64(w.MinLimitBytes))
 }
 
 // EndSpacing follows a positive result of FinishRequest.
