@@ -26,11 +26,16 @@ const maxHedgeableBytes = 1 << 20
 // hedgeOutcomeTimeout is how long the refusal of a hedged commit's first call waits for the hedge's result.
 const hedgeOutcomeTimeout = 500 * time.Millisecond
 
+// maxQueueTime bounds the wait of an unmerged commit for the window. So a store that is overloaded executes commits
+// whose callers still wait, and a client gets the refusal before its first attempt times out.
+const maxQueueTime = 1500 * time.Millisecond
+
 // A commit costs one more unit of the window for each commitUnitBytes.
 const commitUnitBytes = 1 << 10
 
 var (
 	errUselessHedge = kv.Errorf(kv.CodeUnavailable, "the relay takes no hedged commit while its own commits are late")
+	errQueueTimeout = kv.Errorf(kv.CodeUnavailable, "the commit waited over %s at a broker behind others, and was not sent: the store is overloaded", maxQueueTime)
 	errHedged       = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was sent through two relays, and one did not report its outcome")
 )
 
@@ -38,8 +43,10 @@ var (
 type commitTable struct {
 	loop     event.Loop
 	upstream *upstream.Upstream
-	// isPaced is set if the windows apply: burstWindow to merged commits, and window to the other small ones.
-	isPaced      bool
+	// isTop is set if the cluster file makes a member the parent. The windows apply to
+	// a member's child: burstWindow to merged commits, and window to the other small ones.
+	isTop        bool
+	refusals     refusalCache
 	window       flow.Window
 	burstWindow  flow.BurstWindow
 	spacingTimer event.Timer
@@ -84,7 +91,7 @@ type commitCost struct {
 }
 
 func (t *commitTable) measureCost(body []byte) (cost commitCost) {
-	if t.isPaced && len(body) <= wire.MaxSmallCommitBytes {
+	if parent := t.upstream.Parent(); (t.isTop || parent != nil && !parent.IsToRelay()) && len(body) <= wire.MaxSmallCommitBytes {
 		if cost.unitCount = 1 + len(body)/commitUnitBytes; wire.IsMergedBody(body) {
 			cost.mergedBytes = len(body)
 		}
@@ -92,7 +99,11 @@ func (t *commitTable) measureCost(body []byte) (cost commitCost) {
 	return cost
 }
 
+// setPaused forgets the refusals of an election's start, because the new leader takes the queued commits.
 func (t *commitTable) setPaused(isPaused bool) {
+	if isPaused {
+		t.refusals = refusalCache{}
+	}
 	t.window.SetPaused(isPaused)
 	t.burstWindow.SetPaused(isPaused)
 }
@@ -111,8 +122,25 @@ func (t *commitTable) PaceCommit(r *server.Request, message *wire.Commit, forwar
 		r.ChargeCommitBody()
 		user, key := wire.ScanCommit(message.Body)
 		t.pacedCount++
-		queue.Push(cmp.Or(r.GetRestrictedUser(), user), key, cost.unitCount, r.Postpone(func() { forward(r, message) }))
+		lastSendTime := t.loop.TurnTime() + maxQueueTime
+		queue.Push(cmp.Or(r.GetRestrictedUser(), user), key, cost.unitCount, r.Postpone(func() {
+			if cost.mergedBytes == 0 && t.loop.TurnTime() > lastSendTime {
+				r.Fail(errQueueTimeout)
+			} else {
+				t.forwardUnlessRefused(r, message, forward)
+			}
+		}))
+	case cost.unitCount > 0:
+		t.forwardUnlessRefused(r, message, forward)
 	default:
+		forward(r, message)
+	}
+}
+
+func (t *commitTable) forwardUnlessRefused(r *server.Request, message *wire.Commit, forward func(*server.Request, *wire.Commit)) {
+	if err := t.refusals.admitCommit(t.loop.TurnTime()); err != nil {
+		r.Fail(err)
+	} else {
 		forward(r, message)
 	}
 }
@@ -134,6 +162,7 @@ func (t *commitTable) finishAttempt(attempt commitAttempt, reply *wire.CommitRep
 		return
 	}
 	now := t.loop.TurnTime()
+	t.refusals.observeResult(err, attempt.startTime, now)
 	if attempt.isSampled {
 		t.hedgeGate.FinishSample(now, err)
 	}

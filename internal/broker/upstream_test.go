@@ -138,7 +138,7 @@ func makeKeyCommit(sequence int, key string) *wire.Commit {
 func TestCommitsGoStraightToReachableLeader(t *testing.T) {
 	w := newTestWorld(t)
 	follower, leader := w.startMember("follower", 1), w.startMember("leader", 1)
-	follower.leaderName = "leader"
+	follower.leaderName, leader.leaderName = "leader", "leader"
 	w.startBroker("relay", broker.Config{}, "follower", "leader")
 	c := w.connect("relay")
 	for index := range 4 {

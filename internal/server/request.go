@@ -220,6 +220,9 @@ func (r *Request) describeTimeout() error {
 		// Nothing was forwarded yet, so the error is retryable for a commit too.
 		return r.describeReadTimeout()
 	}
+	if r.stage == stageQueue && r.messageType == wire.TypeCommit {
+		return kv.Errorf(kv.CodeUnavailable, "the commit timed out at a broker behind others, and was not sent")
+	}
 	switch r.messageType {
 	case wire.TypeCommit, wire.TypeFence:
 		return kv.Errorf(kv.CodeOutcomeUnknown, "the commit was forwarded, and its outcome did not arrive in time")

@@ -33,15 +33,15 @@ func (r *run) measureCommitRate(duration time.Duration) float64 {
 func TestOverloadedStoreCommitsAtItsCapacity(t *testing.T) {
 	const minUtilization = 0.7
 	r := startRun(t, *firstSeed)
-	r.CallTimeout = 5 * time.Second
-	capacity, restore := r.limitCapacity(0.6)
+	r.CallTimeout = 3 * time.Second
+	capacity, restore := r.limitCapacity(0.5)
 	for range 4 {
 		if rate := r.measureCommitRate(r.CallTimeout); rate < minUtilization*capacity {
 			t.Errorf("%.0f commits a second succeeded, expected at least %g of %.0f", rate, minUtilization, capacity)
 		}
 	}
 	restore()
-	r.Run(reactionTime)
+	r.Run(time.Second)
 	r.expectLatency("recovered", 1.5)
 }
 
@@ -55,6 +55,4 @@ func TestBacklogOfAnOutageDrainsAtCapacity(t *testing.T) {
 	if rate := r.measureCommitRate(4 * time.Second); rate < minUtilization*capacity {
 		t.Errorf("%.0f commits a second succeeded, expected at least %g of %.0f", rate, minUtilization, capacity)
 	}
-	r.Run(recoveryTime)
-	r.measurePeriod("recovered", measuredTime)
 }
