@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/node/config"
 	"holloway.example/rootcast/internal/node/credentials"
 )
@@ -96,7 +98,11 @@ A denial cannot be withdrawn. A later "cert issue NAME" makes a certificate that
 			defer cancel()
 			authority, err := adminclient.LoadWithAuthority(ctx, clusterFile)
 			if err == nil {
-				err = authority.DenyInStore(ctx, names)
+				if err = authority.DenyInStore(ctx, names); err != nil && !errors.Is(err, kv.ErrInvalidArgument) {
+					command.PrintErrf("Warning: %v\n", err)
+					return printSuccessMessage(command, "Updated %s. The store has not confirmed the denial, and may have applied it.\n"+
+						"Repeat this command, or copy the file to the nodes and reload them.", clusterFile)
+				}
 			}
 			// A denial must be possible without a majority, so this failure is no error.
 			if err != nil {

@@ -83,17 +83,19 @@ func hasLeader(members []kv.MemberStatus) bool {
 
 // checkMajority returns a retryable error unless most voters answered as the leader or as followers.
 func checkMajority(members []kv.MemberStatus) error {
-	voterCount, servingCount := 0, 0
+	// A serving member that is listed as no voter counts for the verdict, because the list may precede its promotion.
+	voterCount, servingCount, unlistedCount := 0, 0, 0
 	for _, member := range members {
-		isServing := member.Role == kv.RoleLeader || member.Role == kv.RoleFollower
-		if isServing {
-			servingCount++
-		}
-		if isServing || member.IsVoter {
+		switch isServing := member.Role == kv.RoleLeader || member.Role == kv.RoleFollower; {
+		case member.IsVoter && isServing:
+			voterCount, servingCount = voterCount+1, servingCount+1
+		case member.IsVoter:
 			voterCount++
+		case isServing:
+			unlistedCount++
 		}
 	}
-	if servingCount <= voterCount/2 {
+	if servingCount+unlistedCount <= (voterCount+unlistedCount)/2 {
 		return kv.Errorf(kv.CodeUnavailable, "no majority: %d of %d voters are reachable and serving", servingCount, voterCount)
 	}
 	return nil

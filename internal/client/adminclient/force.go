@@ -167,21 +167,24 @@ func checkReports(reports []memberReport, fileGeneration uint64) error {
 		return err
 	}
 	var failures []error
-	voterCount := 0
+	voterCount, answerCount := 0, 0
 	for _, report := range reports {
 		if err := admin.CheckGenerationSupport(report.findRow(report.Name)); err != nil {
 			return fmt.Errorf("nothing changed: %w", err)
 		} else if !report.IsLearner {
 			voterCount++
+			if report.err == nil {
+				answerCount++
+			}
 		}
 		// A spare that does not answer may have become a voter.
 		if report.err != nil && (!report.IsLearner || report.IsSpare) {
 			failures = append(failures, errors.New("  member "+report.Name+": "+report.err.Error())) // A refusal is not retryable.
 		}
 	}
-	if runningCount := max(voterCount-len(failures), 0); runningCount <= voterCount/2 {
-		return fmt.Errorf("nothing changed: %d of %d voters answer, and a majority of those in the cluster file is required; "+
-			"a spare that does not answer counts against it; start the others, with empty data directories if need be\n%w", runningCount, voterCount, errors.Join(failures...))
+	if voterCount-len(failures) <= voterCount/2 {
+		return fmt.Errorf("nothing changed: %d of %d voters answer, by the roles in the cluster file, and a majority is required, "+
+			"plus one for each spare that does not answer; start the others, with empty data directories if need be\n%w", answerCount, voterCount, errors.Join(failures...))
 	}
 	return nil
 }

@@ -47,6 +47,7 @@ func TestReadSlurmTopology(t *testing.T) {
 		{"switches", slurmTopology, switches},
 		{"BOM and CRLF", "\ufeff" + strings.ReplaceAll(slurmTopology, "\n", "\r\n"), switches},
 		{"blocks", "BlockName=b1 Nodes=n[01-18]\nBlockName=empty\nBlockName=b2 Nodes=n[19-36]\nBlockSizes=18,36\n", "b1=n[01-18] b2=n[19-36]"},
+		{"empty switch", "SwitchName=s0 Nodes=n0\nSwitchName=s1 Level=0 Nodes=(null)\nSwitchName=top Nodes=n0 Switches=s[0-1]\n", "s0=n0"},
 		{"scontrol", "SwitchName=s0 Level=0 LinkSpeed=1 Nodes=n[0-3]\nSwitchName=top Level=1 LinkSpeed=1 Nodes=n[0-3] Switches=s0\n", "s0=n[0-3]"},
 	} {
 		if actual, err := readRacks(t, test.contents); err != nil || actual != test.expected {

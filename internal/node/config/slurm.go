@@ -85,7 +85,11 @@ func (t *slurmTopology) addStatement(statement, directory string, includeDepth i
 		return err
 	}
 	name := cmp.Or(values["switchname"], values["blockname"])
-	// For an upper switch, scontrol also prints all nodes below it.
+	// For an upper switch, scontrol also prints all nodes below it. For a switch or block without nodes, it prints "(null)".
+	isEmpty := values["nodes"] == "(null)"
+	if isEmpty {
+		values["nodes"] = ""
+	}
 	hosts, err := ExpandHostList(cmp.Or(values["switches"], values["nodes"]))
 	switch t.hostCount += len(hosts); {
 	case name == "":
@@ -100,7 +104,7 @@ func (t *slurmTopology) addStatement(statement, directory string, includeDepth i
 		t.childSwitches = append(t.childSwitches, hosts...)
 	case len(hosts) > 0:
 		t.racks = append(t.racks, Rack{Name: name, Hosts: hosts})
-	case values["switchname"] != "":
+	case values["switchname"] != "" && !isEmpty:
 		return fmt.Errorf("switch %.300q has neither Nodes nor Switches", name)
 	}
 	t.definedNames[name] = true
