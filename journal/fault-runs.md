@@ -112,3 +112,89 @@ passed, half with 3 members and half with 5.
 - With `-race` on two loaded cores, the first attempt caught the expected rule in 54 of 55 tests. The exception was
   `vote-with-rolled-back-disk`, which needed three. The first two runs failed too, but the diverged store could not serve
   the final listing that the rule `lost-write` needs.
+
+## Coverage in release 0.9.0
+
+With `--previous-binary`, each start of a node runs that build with a chance of one in three. With an odd seed the first member always runs it, which keeps the feature level down. With an even seed only brokers do.
+
+### What a seed selects
+
+- 3 members for an even seed, and 5 for an odd one, with one or two serving loops each.
+- 3 to 7 brokers, two or three levels deep. Each draws its own read path, cache size, delays and other flags.
+- A checkpoint threshold from 8 KiB to the default.
+- Three concurrent sequences of faults. Two hit leaders and followers, and one hits relays and leaves.
+
+### The load
+
+The load has 12 long sessions, and up to 100 new ones a second. A session moves to another broker after one call in ten.
+Half of the clients fail over between brokers. Timeouts range from 20 ms to 3 s until the faults have healed.
+
+Three of the long sessions call `Allgather` in place of a barrier. Six more sessions commit, read and meet at barriers and fences on one `client.Pipeline`. Each second it also sends 160 commits through one
+broker, and 48 reads of 65 to 600 keys through one, which fill a relay's send windows.
+
+Ten watches last through all faults, and stall at times. After each batch, the watcher's copy of its target must equal the
+model at that version, and the last change must arrive. Three sessions grant, renew, revoke and abandon leases, none of which
+may end early, in part or never.
+
+One session appends to a series of keys, and two others `Follow` each key, resuming at their offset through other brokers.
+The bytes that they have read must equal the model at each entry's version, and they must reach the last append.
+
+Another nine sessions commit and read with go-redis, through the socket that `--resp-socket` defaults to. They hold no token, and
+reconnect to a random broker after an error or one call in ten. The same rules apply to them. Three in each read mode also pipeline
+plain `GET`s, which the broker's entry cache can answer and which return no version. For each, the checker takes the lowest
+version that has the value and that the session and the mode allow. One must exist, and the session's later reads must be as new.
+
+### The faults
+
+| Fault | Mechanism |
+|---|---|
+| `kill`, `kill-all`, `terminate`, `pause` | SIGKILL, SIGTERM, SIGSTOP |
+| `reboot`, `reboot-all` | SIGKILL, and removal of the witness |
+| `isolate`, `split`, `block-link`; one-way `block-input`, `block-output` | A TCP proxy for each link, set with `--peer-address`. It holds the data, and then delivers it late or closes the connection |
+| `slow-links`, `reset-connections` | The same proxies: up to 400 ms of latency and down to 50 KB/s; replies that are lost |
+| `slow-output`, `disconnect-slow-relay` | Only in `test/faults`: 80 ms of latency on all that a node sends; stalls of a relay that reaches no parent |
+| `upgrade` | Only in `go test ./test/faults -previous-binary PATH`: the cluster starts on that release, and is upgraded while nodes fail, which raises the feature level |
+| `full-disk` | `RLIMIT_FSIZE` below 16 KiB, which truncates or refuses writes. It can cut the member's log output too |
+| `slow-disk`, `failing-disk` | A hook delays writes and syncs, or fails them with `EIO` |
+| `jump-clock` | A hook advances the event loops' clock by up to a day, as a suspension would |
+| `depose-leader` | The leader is paused and partitioned with its brokers, and resumes after its successor has committed |
+| `damage-disk` | The data directory is wiped or rolled back, or a file is truncated, removed or has a bit flipped, with or without the witness |
+| `damage-quorum` | The same damage. Then only that member and a lagging minority run: a majority that lacks acknowledged commits |
+| `wipe-minority` | One of 3, or two of 5, data directories are wiped together |
+
+Disk damage stays within the fault model: the runner waits for one to be repaired before it causes the next. Only the build
+tag `mutation` compiles the hooks.
+
+### The deliberate bugs
+
+| Name | Fault that exposes it on real processes | Rule that catches it |
+|---|---|---|
+| `skip-token-check` | Delayed announcements | `token` |
+| `drop-fingerprint` | None needed | `snapshot` |
+| `skip-deduplication` | `reset-connections` | `applied-twice` |
+| `skip-withdrawal` | None: after the faults, a rank on each broker cancels its call | `barrier-withdrawal` |
+| `stale-leader-latest` | `depose-leader` | `latest` |
+| `vote-with-rolled-back-disk` | `damage-quorum` | `lost-write` |
+| `hedge-without-version` | `block-link` and `slow-output` | `snapshot` |
+| `ignore-hedged-commit` | `disconnect-slow-relay` | `refused-write` |
+| `keep-filtered-cache` | `slow-output` | `snapshot` |
+| `drop-staged-fragments` | `kill` during large commits | The members' comparison of their state |
+| `acknowledge-before-sync` | Power loss of all members, on several machines | `lost-write` |
+| `commit-announced-index` | None | The members' comparison of committed entries |
+
+The simulation's tests require that each is caught, and so does `test/faults` for all but the last two. Only `test/faults` requires it of `skip-withdrawal`.
+
+### The promise audit
+
+- `TestPromisesHoldUnderFaults` drives the Go client, the command line, the Redis gateway and `exec` while members and
+  brokers fail. `-first-seed`, `-seeds` (8) and `-fault-duration` (25 s) select the runs. With `-tags mutation`,
+  `ROOTCAST_MUTATION` enables a deliberate bug.
+- `TestPromisesHoldDuringOperations` takes the same flags. It also removes and adds members while they fail, grants and revokes prefixes
+  that are in use, fills a quota, and writes values of 4 to 16 MiB through Go and Redis. It takes backups, restores the last, and compares that with the model.
+- `TestPromisesHoldOnSlowMachines` takes them too. It adds duty cycles of SIGSTOP, staged commits, wide reads, Redis pipelines,
+  resent Redis barriers, and barrier calls that end early and must stop counting. It logs the hedges, moves and handovers.
+- `TestPromisesHoldWithAbandonedCommits` adds large commits that are canceled or lose their connections, and concurrent reads of their values.
+- `TestBrokerSurvivesCombinedOverloads` combines native and Redis overloads on a leaf and on a relay. It fails if a leaf passes 128 MiB of resident memory, or a relay 1 GiB.
+  `TestLeafStaysWithinItsMemoryBound` checks one such overload without `-audit`. Neither checks memory under `-race`.
+- `TestGreedyClientDoesNotStarveAnother` overloads a broker in 15 ways. Another client's calls must succeed within 5 s
+  meanwhile, and within 0.5 s from 2 s afterwards. It asserts on time, so it needs a machine with idle cores.

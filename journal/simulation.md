@@ -7,7 +7,7 @@ one election need tens of thousands of schedules, and a way to see the same one 
 ## Design
 `internal/harness/simulation` runs the real replica, shards, servers and brokers on `internal/platform/event/simulated`. A seed selects the
 configuration, the workload and the faults. `internal/harness/checker` judges the history. A panic, a fatal stop, or two digests
-at one log index also fails the schedule. [docs/simulation.md](../docs/simulation.md) has the commands.
+at one log index also fails the schedule. [docs/testing.md](../docs/testing.md#simulation) has the commands.
 
 | Decision | Alternative | Reason |
 |---|---|---|
@@ -97,3 +97,40 @@ overloaded machine. This run preceded the change for the deposed leader. After i
 | Barrier call released | 24,000 | 81,711 |
 
 After the fix of bug 6, seeds 0 to 9,999 passed at c7f468e and again at c6f4c0c.
+
+## Coverage in release 0.9.0
+
+### What a schedule does
+
+1. It draws a configuration: 3 voters for an even seed and 5 for an odd one, a learner, 1 to 3 levels of brokers, read
+   paths and other broker options, cache sizes, delays and checkpoint thresholds. One store in five starts below feature level 6, and must serve nothing until its rise.
+2. Seven clients run the workload of `internal/harness/checker`, and move between brokers. Three more watch, and one holds leases.
+3. Overlapping faults hit members and brokers for 2 to 25 simulated seconds.
+4. The faults heal. Every member must serve within 20 s, and every later call must succeed.
+5. The history must pass every rule of the checker. Members must have equal digests at every log index.
+   The store's ID may change only before the first election, and no client may see an earlier one.
+
+| Target | Faults |
+|---|---|
+| Process | Kill, graceful stop, pause, clock jump, crash in a disk operation, crash of a new leader |
+| Power | Loss at a minority or at all members: the witness is lost, and unsynced writes may be lost or torn |
+| Network | Full and one-way partitions, blocked and slow links, connection resets |
+| Disk | Slow, failing or full; a flipped bit, a truncated or deleted file; wiped, bootstrapped again or rolled back, with or without the witness |
+
+At most one voter has a bad disk at a time, or a minority has empty ones. A bootstrapped disk counts as empty until its member serves.
+
+### Other schedules
+
+These tests run a fraction of the number that `-schedules` sets.
+
+| Test | Fraction | What it adds |
+|---|---|---|
+| `TestMembershipChanges` | 1/10 | Two extra machines and a simulated operator. During the faults, the operator adds, promotes and removes members, transfers leadership, and abandons some requests. Removed members keep running, and must not report that they are healthy. At most one machine has a bad disk, and none if the store may shrink to one or two voters |
+| `TestSpares` | 1/10 | The operator also adds spares, replaces members and denies certificates, while leaders promote spares within a second. No broker's roster may go back, and all must end with the current one |
+| `TestInterruptedChanges` | 1/10 | The operator, and faults aimed at its changes. A leader that has proposed a change reaches only one or two members. Their syncs stall while the next leaders overwrite the change or commit it |
+| `TestSchedulesWithBursts` | 1/50 | 146 more clients. Every 2 s, 140 of them commit through one broker, which fills its send window. The others read 65 to 600 keys at once |
+| `TestSchedulesWithMemoryLimits` | 1/5 | Memory limits that move around the store's size, and aborted checkpoints and transfers. A refused commit must not apply, and the final limit must be the smallest voter's |
+| `TestSchedulesWithRateLimit` | 1/10 | Clients of a restricted user, whose grants have a rate below their load |
+| `TestSchedulesWithSlowMachines` | 1/5 | Slow parents, slow leaders, and two clients whose commits are staged in fragments. Members restart between the fragments, and a quarter of the schedules have the operator. The test fails unless the schedules exercise hedged reads and commits that win, changes of parent, handovers, appends that wait for congestion window, and staged commits that meet an election or a restart |
+
+About 1 in 1,000 schedules with bursts fails `progress` without a bug. Its reduced send window holds a commit behind the last burst for over 2 s, and the retry is below its reduced deduplication horizon.
