@@ -37,3 +37,21 @@ One run each, on a shared machine: the time from starting the helper (OpenPMIx 4
 
 Servers tried: OpenPMIx 4.2.2 and 5.0.8. Clients: Open MPI 5.0.11 (PMIx 5.0.8), 4.1.6 (bundled PMIx) and Debian's 4.1.4 (PMIx 4.2.2).
 All runs were on one machine, with TCP between launchers.
+
+## Requests and variables in release 0.9.0
+
+| PMIx request | Behaviour |
+|---|---|
+| Init | Once one rank of a node has initialized, all must within `--timeout` |
+| Fence, of the job or of a list of ranks | One fence among the nodes, with at most 16 MiB of data from each |
+| Get of data that no fence has collected (direct modex) | The rank's node publishes it on request, within `--timeout`. Open MPI does this with `OMPI_MCA_pmix_base_async_modex=1 OMPI_MCA_pmix_base_collect_data=0` |
+| Abort, finalize | Supported. An abort ends the whole job, and so does an exit without finalize, once the rank's script exits or starts another PMIx program |
+| Log | Goes to standard error |
+| Spawn, connect, publish, lookup, groups | Return an error: `MPI_Comm_spawn`, `MPI_Publish_name` and the `MPI_Comm_create_from_group` of MPI sessions fail |
+
+Without the helper, Open MPI would run each rank as a separate job of size 1. So if the helper is absent or cannot start, and `-n` is above 1,
+the launcher sets `OMPI_MCA_bml` to a component that does not exist. `MPI_Init` then fails the job, and prints
+`Component: install_rootcast-pmix_to_run_Open_MPI_under_rootcast_exec`. A rank that runs its own `mpirun` needs `--pmix-helper=`, and must unset that variable.
+
+Unless the user has set them, ranks get `OMPI_MCA_schizo`, `OMPI_MCA_ess`, `OMPI_MCA_pmix`, `OMPI_MCA_pmix_base_async_modex=0`, `OMPI_MCA_*_backing_directory`, and `MPIR_CVAR_PMI_VERSION=1`, which keeps MPICH on PMI-1.
+Open MPI's shared memory is in `/dev/shm/rootcast-pmix-*`.

@@ -95,3 +95,54 @@ completion: if the loop is idle, the connection's goroutine runs that batch itse
 
 The added call is the batch's `epoll_pwait`, once for each pipeline. The rate was not timed. A plain `Post` was not tried again: the first table has its cost,
 and every connection that waits for the loop holds one of the 32 large workspaces.
+
+## Rules and figures in release 0.9.0
+
+### Combined commands
+
+A group has up to a few hundred commands, 64 KiB of arguments or 1 MiB of values in the replies. Any command that is not on keys, such as `PING` or `EXEC`, ends it.
+
+A write is one commit, also with `NX` or `XX`, and even if that condition is false. `SET ... GET`, or a transaction that reads and writes, first reads its keys.
+If another writer changes them before the commit, it commits regardless, and then reads what it replaced, so contention cannot starve it. A failure of that read gives `OUTCOMEUNKNOWN`.
+Until a rolling upgrade reaches feature level 7, the gateway decides `NX` and `XX` by a read, and retries after a conflict until its timeout.
+
+If a transaction's writes and the values in its reply pass 48 MiB together, the gateway fetches those values after the commit.
+
+### Timeouts and stops
+
+`--resp-timeout` covers the memory, the reads and the commit of a command together, and grows by 1 s for every 4 MB that it commits or fetches. Once a pipeline has written, its waits for memory total at most that time.
+
+If the failed command had to wait, the reads behind it, including `ROOTCAST.WAITKEY`, share its deadline plus an eighth of `--resp-timeout`, and then get `TRYAGAIN`.
+So an outage delays a pipeline by at most 4.5 s by default. The timeout of a blocking command does not shorten later ones.
+
+At SIGTERM or SIGINT, a broker runs the commands that it has received, and lets each `WATCH` or `MULTI` finish, for up to 5 s, and waits up to 4 s more for a write in progress.
+Clients then have 0.5 s to read the replies. A barrier, or a `ROOTCAST.WAITKEY` that follows no `WATCH` and no write of its pipeline, closes its connection
+at once, without a reply. node-redis, which does not resend, gets `TRYAGAIN` instead. New connections wait until the broker exits, and are then reset, so clients retry them on the next broker.
+
+go-redis times a whole pipeline, so its `ReadTimeout` and `WriteTimeout` must also cover the sum of the successful commands.
+If it abandons a pipeline that has written and has run for 2 s, not counting blocking commands, the gateway refuses the resend: for 11 s, a pipeline of that process
+with the same first write gets `OUTCOMEUNKNOWN` for its writes and barriers. This also applies to a client that sends no library name.
+
+### Who loses memory
+
+| You see | Cause | What to do |
+|---|---|---|
+| `TRYAGAIN`, with a message about memory | Other clients held the memory that the command needed. Nothing was applied | Send it again, or its whole transaction |
+| `TRYAGAIN` for a command or transaction that was sent slowly | It arrived at less than 2 MiB/s for 2 s, while other commands waited for its memory. Watched keys then count as changed | Send it again, from `WATCH` on |
+| The connection closes with unread replies, or in a blocking command beside large input | It transferred less than 2 MiB/s for 2 s, while other commands waited for its memory | Read the whole reply before you process it |
+| The connection closes while its pipeline waits for its turn | For 2 s, unread replies filled the memory that another client's small command needed. A pipeline that has written keeps its turn. Commands on up to 10 small keys have memory of their own then, and larger ones wait | Send shorter pipelines, or fewer at once |
+| A very large command gets `OUTCOMEUNKNOWN`, or the connection closes before its commit or during its reply | Over a thousand other connections became busy, and needed its memory | Send smaller commands. A write may have been applied, so check before you resend it |
+
+### Rates
+
+The table shows `valkey-benchmark -t get -r 100000 -c CONNECTIONS -P DEPTH` on 64-byte values, against one broker of `rootcast dev`. For the
+`SESSION` column, the broker was built with that default. The figures are rough: they are the ranges of 3 runs on a 32-core virtual machine with a load average of 15.
+
+| Connections | Pipeline depth | `LATEST`, GET/s | `SESSION`, GET/s |
+|---|---|---|---|
+| 1 | 1 | 1,700 to 1,900 | 11,500 to 12,300 |
+| 50 | 1 | 41,000 to 44,000 | 104,000 to 114,000 |
+| 50 | 16 | 0.59M to 0.69M | 1.37M to 1.47M |
+| 50 | 128 | 1.66M to 2.22M | 2.25M to 3.44M |
+
+A pipeline of 3,000 `INCR`s (`-t incr -c 1 -P 3000 -n 3000`) takes about 17 ms. `tools/compare-valkey.sh 1 16 128` compares `LATEST` reads with Valkey on your machine.
