@@ -90,7 +90,7 @@ func TestForcedRecoveryContinuesLogOfPromotedSpare(t *testing.T) {
 	d.StartNodes(kv1, kv3)
 	d.waitForLog(kv1, "member started", 2)
 	d.waitForLog(kv3, "member started", 2)
-	d.requireRefusedChange("a spare that does not answer", "force-recover")
+	d.requireRefusedChange("2 of 3 voters answer, by the roles in the cluster file, and a majority is required, plus one for each spare", "force-recover")
 
 	d.StartNodes(spare)
 	d.waitForLog(spare, "member started", 2)
