@@ -2,7 +2,7 @@
 
 A model that did not write the code ran these checks on real processes: 3 members, and mostly 6 brokers with a fanout of 2.
 The faults were kills and pauses of up to 12 s, also of all members at once, and failing or short log writes (`RLIMIT_FSIZE`). Proxies delayed and cut the clients' sockets.
-Three runs also blocked single TCP connections in one direction.
+Four runs also blocked single TCP connections in one direction.
 
 | Check | Counts | Result |
 |---|---|---|
@@ -14,6 +14,7 @@ Three runs also blocked single TCP connections in one direction.
 | Withdrawal in Go, without faults | 2 runs of 1,440 calls | No peer was released |
 | Large reads behind a failed pipeline, in raw RESP under four library names | 600 pipelines | No write ran, and no value was wrong. 28 reads were refused below 1 MiB, probably by the shared deadline |
 | Fences across a forced recovery | 10 calls | Every error agreed with the writes |
+| Commits and fences of 7,200 Go writers, while members or a relay ran a small fraction of the time | 3 runs, 3.6M calls, 4,926 won hedges. 181,525 were refused, 101,998 of them by a broker's queue | No refused write was applied, and none twice. A planted violation was caught |
 
 ## Finds
 
