@@ -32,8 +32,8 @@ With five members the leader sends 1.3 GB for 1M ranks: 1.05 s at 10 Gbit/s, and
 
 | Change | Its own effect |
 |---|---|
-| A large round's callers are sorted only when a resumption or a checkpoint needs them, and get no Bloom filter | The entry that ends a round of 1M: 327, 271, 326 ms before, and 26, 19, 24 |
-| A rank counts once for each arrival set. Its second caller took an entry in a map | The whole round in `BenchmarkLargeBarrier`: 620, 670, 740 ms before, and 270, 290, 370. Only calls with an ID have a second caller, so a fence gains less |
+| A large round's callers are sorted only when a resumption or a checkpoint needs them, and get no Bloom filter | The entry that ends a round in `BenchmarkLargeBarrier`: 327, 271, 326 ms before, and 26, 19, 24. That has 1M ranks with two callers each. In a real fence it took 150 ms |
+| A rank counts once for each arrival set. Its second caller took an entry in a map | That benchmark's whole round: 620, 670, 740 ms before, and 270, 290, 370. Only calls with an ID have a second caller, so a fence gains less |
 | Arrival calls are spaced by the barrier's size too, up to 50 ms for 1M ranks, and concurrent ranks of a client share a write | With the first two rows, one run each: 1.2 to 0.95 s for 200,000 ranks, and 5.2 to 4.35 s for 1M |
 | The leader packs the IDs and keys of parts | 305 to 280 MB in the simulation |
 | Retried fences share a lookup of their round | Not timed |
@@ -69,6 +69,10 @@ A commit's reply also precedes its build, so no window saw that builds had grown
 
 On a quiet host, with the other changes of both halves, it was 2.9 against 3.5 s. `saturate` and `noisy` send no merged commit, and differ only by the host's noise.
 
+On 12,100 real brokers with noisy hosts, 1M ranks then took 7.8 to 9.7 s, and 16.8 with a handover, while the leader used 1.7 cores and puts took 6.9 s. The noise alone exceeded the allowed delay, so the windows stayed at their
+least limit until that rose, after 7.5 s. From 1 s on, the delay and the least limit now grow by their first value every 2 s, up to four times. The tables above precede that change.
+Where the link is the limit, that gains nothing and costs the other jobs: 500,000 simulated ranks at 200 MB/s take 4.0 s, which is the link's time, at a handoff p50 of 47 ms and a p99 of 190.
+
 | Option | Result |
 |---|---|
 | The target is the least recent latency plus 15 ms | Simulated as well as the usual latency, and dropped: under jitter every window would stay at its least limit |
@@ -88,4 +92,5 @@ At `dense`, the rank processes fell from 3.5 to 1.9 cores, and the same nodes' e
 - **One log record for each node.** Arrivals are under 3% of the bytes, and a thirtieth of a member's CPU time.
 - **Merging again at relays.** A leaf's 84 ranks already fill a merged commit.
 - **Merging retried fences.** In four rounds of `start-faults` on 16 cores, the restart of a quarter of the job's brokers delayed the round's end by only 0 to 0.55 s.
+- **A gradual challenge.** After an election, the entry that would end a round of 1M ranks empties all arrival sets, which held the state machine for 0.3 s.
 - **Faster insertions.** Paths that skip the general builder could save about a fifth of the tree's time, which is 2% of an exchange.
