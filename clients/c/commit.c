@@ -76,14 +76,16 @@ rootcast_status check_txn(rootcast_txn txn) {
 
 // Is kv.CommitMeter.CountCommit, and returns a sequence that wire.CommitID.isOccasional reads likewise.
 static uint64_t select_sequence(rootcast_session *session) {
-  const int64_t now = read_clock(), end_time = session->commits_end_time, max_debt = (MAX_OCCASIONAL_COMMITS - 1) * OCCASIONAL_INTERVAL;
+  const int64_t now = read_clock(), end_time = session->commits_end_time,
+                max_debt = (MAX_OCCASIONAL_COMMITS - 1) * OCCASIONAL_INTERVAL;
   const int64_t debt = end_time > now ? end_time - now : 0;
   session->commits_end_time = now + (debt < max_debt ? debt : max_debt) + OCCASIONAL_INTERVAL;
   return debt <= max_debt ? 1 : MAX_OCCASIONAL_COMMITS + 1;
 }
 
 // Encodes a wire.CommitBody with a new, random ID, which is a wire.NewPartID unless merge_group is zero.
-static void encode_body(rootcast_session *session, struct buffer *body, rootcast_txn txn, uint64_t log_index, uint64_t merge_group) {
+static void encode_body(rootcast_session *session, struct buffer *body, rootcast_txn txn, uint64_t log_index,
+                        uint64_t merge_group) {
   uint64_t id[2];
   fill_random(id, sizeof id);
   if (merge_group != 0) id[0] = htole64(merge_group);
