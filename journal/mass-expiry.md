@@ -52,3 +52,24 @@ the figures are of intervals of 3 s. The generator polls about once a millisecon
 | With them | 1.2 ms | 1.2 to 2.3 ms | 8 to 46 ms | 63 s |
 
 The earlier design was not run again here. The cost is the duration: about 50 s in place of 16, and a lease that ends meanwhile waits behind the backlog.
+
+## Back to 16 s
+
+A step of 256 leases for each round trip, a poll of 1 ms and a pause were the 50 s. Two more causes appeared:
+
+- An entry of 20 bytes counts as small, so every member executed and built a step on the thread of its Raft loop. With a backlog, nothing runs there now.
+- A commit's result waited for a step that was executed in the same job.
+
+The leader now proposes a command with a count, and the next one once that is executed, so a step's build overlaps the next step. `test/scale/expiry` with three members and two brokers:
+
+| Design | Machine | Duration, s | Others' commit p50 before, during, ms |
+|---|---|---|---|
+| Release 0.8.0 | Loaded, 8 cores | 16.8 | 0.9, 40 |
+| The next step follows the build, and takes 4 round trips | Loaded, 8 | 27.4 | 0.8, 6.4 |
+| The same, off the Raft loop | Loaded, 8 | 22.0 | 0.9, 2.9 |
+| It follows the execution, which takes 1; 2; 3 of its own round trips | Idle, 16 | 25.6; 15.5; 11.7 | 1.1, 1.6; 1.2, 2.4; 1.1, 4.0 |
+| 2 of them, on a loaded host: the round trip grew with the step, which grew to 880 leases | Loaded, 8 | 11.7 | 0.7, 8.7 |
+| 3 of the least recent round trip | Idle, 16 | 12.8, 15.3, 14.0 | 1.2, 4.0; 1.4, 4.1; 1.2, 4.0 |
+| 2 of it, and the treap's removals beside the keys' deletion | Loaded, 16 | 19.6, 19.7 | 1.0, 1.8; 0.8, 2.2 |
+
+Loading 32 paths of the treap at once took its share of a profile from 5.2 to 4.2 µs a lease. The rest of that is the copy of each path.

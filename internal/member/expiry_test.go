@@ -41,27 +41,30 @@ func TestLeaderHasOneUnappliedEntryDuringMassExpiry(t *testing.T) {
 	c.requireConvergence()
 }
 
-func TestLeaderPacesAMassExpiry(t *testing.T) {
-	const keyCount, workLatency = 30_000, 5 * time.Millisecond
-	measureExpiry := func(hasCommits bool) time.Duration {
+func TestMassExpiryTakesLargerStepsOnASlowNetwork(t *testing.T) {
+	const keyCount, latency = 50_000, 5 * time.Millisecond
+	for _, hasCommits := range []bool{false, true} {
 		c := startTestCluster(t, 1, 3)
 		leader := c.waitForLeader()
 		leader.proposeExpiringKeys(t, keyCount)
 		applied := &leader.replica.pipeline.Applied
 		c.waitUntil("the expiry has started", func() bool { return applied.ExpiredCount > 0 })
-		c.world.WorkLatency = func(string) time.Duration { return workLatency }
+		c.world.NetworkLatency = func(_, _ string) time.Duration { return latency }
 		startTime := c.world.Now()
-		for ; applied.HasDeadline && c.world.Now()-startTime < time.Minute; c.world.Run(workLatency) {
-			if hasCommits {
-				leader.propose("other", nil)
+		for applied.HasDeadline && c.world.Now()-startTime < time.Minute {
+			if commitTime := c.world.Now(); hasCommits {
+				_, err := leader.propose("other", nil).waitForResult()
+				c.requireNoError(err)
+				if elapsed := c.world.Now() - commitTime; elapsed > 5*latency {
+					t.Fatalf("a commit took %s, expected at most about two round trips of %s", elapsed, 2*latency)
+				}
 			}
+			c.world.Run(latency)
 		}
-		elapsed := c.world.Now() - startTime
+		// The least step in each round trip would take 8 s.
+		if elapsed := c.world.Now() - startTime; elapsed > 2*time.Second {
+			t.Errorf("with hasCommits %t, the expiry took %s, expected at most 2 s", hasCommits, elapsed)
+		}
 		c.requireConvergence()
-		return elapsed
-	}
-	// One step for each tick would take 5.8 s.
-	if idle, busy := measureExpiry(false), measureExpiry(true); idle > 3*time.Second || busy < idle*3/2 || busy > 3*idle {
-		t.Errorf("the expiry took %s alone and %s beside commits, expected at most 3 s and about twice as long", idle, busy)
 	}
 }

@@ -76,6 +76,9 @@ type State struct {
 	err error
 }
 
+// HasExpiryBacklog reports whether deadlines have passed that no entry has ended yet. A small entry may then take long.
+func (s *State) HasExpiryBacklog() bool { return s.HasDeadline && s.NextDeadline <= 0 }
+
 // GetDigest returns the digest of Snapshot.
 func (s *State) GetDigest() IndexedDigest {
 	return IndexedDigest{Index: s.Snapshot.Index, Digest: s.Snapshot.Digest}
@@ -161,10 +164,11 @@ func (a *Applier) applyEntry(entry *raftpb.Entry) {
 const minEarlyResultCount = 128
 
 // executeEntries decides the commands of entries, and reports the results of their commits.
-func (a *Applier) executeEntries(entries []*raftpb.Entry) {
+// With hasExpiryBacklog, no result waits for the next entry.
+func (a *Applier) executeEntries(entries []*raftpb.Entry, hasExpiryBacklog bool) {
 	for position, entry := range entries {
 		a.applyEntry(entry)
-		if position == len(entries)-1 || len(a.Machine.GetPendingCommits())-a.reportedCount >= minEarlyResultCount {
+		if position == len(entries)-1 || hasExpiryBacklog || len(a.Machine.GetPendingCommits())-a.reportedCount >= minEarlyResultCount {
 			a.reportResults()
 		}
 	}

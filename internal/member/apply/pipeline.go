@@ -103,7 +103,8 @@ func (p *Pipeline) startJob(job applyJob) {
 	case len(job.entries) > 0:
 		p.isExecuting, p.executed = true, append(p.executed, job.done)
 		p.unbuiltBytes += base.MeasureEntries(job.entries)
-		p.runStage(p.executor, func() { p.Applier.executeEntries(job.entries) }, p.finishExecution)
+		hasExpiryBacklog := p.Applied.HasExpiryBacklog()
+		p.runStage(p.executor, func() { p.Applier.executeEntries(job.entries, hasExpiryBacklog) }, p.finishExecution)
 	case p.hasUnbuiltEntries():
 		p.executed = append(p.executed, job.done)
 	case p.isBuilding:
@@ -115,7 +116,7 @@ func (p *Pipeline) startJob(job applyJob) {
 
 // runStage runs the execution or the build of the unbuilt entries. An execution may wait for the running build.
 func (p *Pipeline) runStage(worker event.Worker, work, done func()) {
-	if p.unbuiltBytes <= maxInlineBytes && !p.isBuilding {
+	if p.unbuiltBytes <= maxInlineBytes && !p.isBuilding && !p.Applied.HasExpiryBacklog() {
 		event.DoInline(worker, work, done)
 	} else {
 		worker.Do(work, done)

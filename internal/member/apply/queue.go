@@ -47,6 +47,11 @@ func (q *Queue) StartJob(commitIndex uint64) {
 	}
 }
 
+// HasExecuted reports whether the entry at index is known to be executed. Its tree may not be built yet.
+func (q *Queue) HasExecuted(index uint64) bool {
+	return index <= q.pipeline.Applied.Snapshot.Index || index <= q.Unapplied.takenIndex && q.pipeline.CanExecute()
+}
+
 // trackJob counts a job until its result is called, which then calls done unless Raft has stopped.
 func (q *Queue) trackJob(done func()) (finishJob func()) {
 	q.JobCount++

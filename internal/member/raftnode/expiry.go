@@ -1,59 +1,65 @@
 package raftnode
 
 import (
+	"cmp"
 	"time"
 
-	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
-// expiryPollInterval separates the leader's checks of its last expiry entry.
-const expiryPollInterval = time.Millisecond
+const (
+	// A step is executed for expiryWorkFactor times as long as it is replicated, and has a count of at least minExpiryStep.
+	expiryWorkFactor, minExpiryStep = 2, 128
+	// maxUnbuiltSteps keeps the execution from outrunning the builds of the tree.
+	maxUnbuiltSteps = 4
+)
 
-// expiryPacer is the state of a mass expiry, which advances by one step for each entry without commands.
+// expiryPacer is the state of a mass expiry, of which one step is unexecuted at a time.
 //
-// One such entry is unapplied at a time. While the store has other entries, a pause follows that is
-// as long as the step took, so most commits wait for no step, however fast the machine is.
+// A commit waits only while a step is executed, and not while it is replicated or its tree is built. Steps are sized by the time of
+// their replication, so on any machine they delay a commit by about its own latency. See journal/mass-expiry.md.
 type expiryPacer struct {
-	timer    event.Timer
-	isActive bool
-	// stepIndex is that of the unapplied entry, or zero. lastStepIndex is that of the one before.
-	stepIndex, lastStepIndex uint64
-	stepTime                 time.Duration
+	stepCount      int
+	leastRoundTrip time.Duration
+	// stepIndexes has the log indexes of the last steps, newest first. The times are those of the newest, until it is executed.
+	stepIndexes              [maxUnbuiltSteps]uint64
+	proposalTime, commitTime time.Duration
 }
 
 func (p *proposer) hasExpiryBacklog() bool {
-	applied := p.applied
-	return p.IsLeader() && applied.Snapshot.Level >= statemachine.LevelCapacity && applied.HasDeadline && applied.NextDeadline <= 0
+	return p.IsLeader() && p.applied.Snapshot.Level >= statemachine.LevelCapacity && p.applied.HasExpiryBacklog()
 }
 
-func (p *proposer) startExpiry() {
-	if p.expiry.isActive {
+// continueExpiry runs in each flush. One follows every commit, execution and build.
+func (p *proposer) continueExpiry(now time.Duration) {
+	pacer := &p.expiry
+	if !p.hasExpiryBacklog() {
+		*pacer = expiryPacer{}
 		return
 	}
-	if p.expiry.timer == nil {
-		p.expiry.timer = p.Loop.NewTimer(p.continueExpiry)
-	}
-	p.expiry.isActive = true
-	p.expiry.timer.Reset(expiryPollInterval)
-}
-
-func (p *proposer) continueExpiry() {
-	pacer, now, delay := &p.expiry, p.Loop.Now(), expiryPollInterval
-	switch {
-	case !p.hasExpiryBacklog():
-		*pacer = expiryPacer{timer: pacer.timer}
-		return
-	case pacer.stepIndex > p.applied.Snapshot.Index:
-	case pacer.stepIndex != 0:
-		delay = 0
-		if hasOtherEntries := p.unapplied.GetLastIndex() > pacer.lastStepIndex+1; hasOtherEntries {
-			delay = now - pacer.stepTime
+	if pacer.proposalTime != 0 {
+		if pacer.commitTime == 0 && p.HardState.GetCommit() >= pacer.stepIndexes[0] {
+			pacer.commitTime = now
 		}
-		pacer.stepIndex, pacer.lastStepIndex = 0, pacer.stepIndex
-	case p.proposeGroup(nil) == nil:
-		pacer.stepIndex, pacer.stepTime = p.unapplied.GetLastIndex(), now
-		p.ScheduleFlush()
+		if !p.hasExecuted(pacer.stepIndexes[0]) {
+			return
+		}
+		// Large steps also delay the followers, so a mean would make them grow without end.
+		roundTrip := pacer.commitTime - pacer.proposalTime
+		pacer.leastRoundTrip = min(roundTrip, cmp.Or(pacer.leastRoundTrip+pacer.leastRoundTrip/64, roundTrip))
+		if now-pacer.commitTime < expiryWorkFactor*pacer.leastRoundTrip {
+			pacer.stepCount += pacer.stepCount / 8
+		} else {
+			pacer.stepCount -= pacer.stepCount / 8
+		}
+		pacer.proposalTime, pacer.commitTime = 0, 0
 	}
-	pacer.timer.Reset(delay)
+	pacer.stepCount = min(max(pacer.stepCount, minExpiryStep), statemachine.MaxExpiryCount)
+	// Proposals that are held for a sync go first.
+	if len(p.queue) == 0 && pacer.stepIndexes[maxUnbuiltSteps-1] <= p.applied.Snapshot.Index &&
+		p.proposeGroup([]proposal.Batch{{Data: statemachine.AppendExpiry(nil, pacer.stepCount)}}) == nil {
+		copy(pacer.stepIndexes[1:], pacer.stepIndexes[:])
+		pacer.stepIndexes[0], pacer.proposalTime = p.unapplied.GetLastIndex(), now
+	}
 }

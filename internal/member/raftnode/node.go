@@ -128,7 +128,7 @@ func (n *Node) createParts() {
 	n.proposer = proposer{
 		raftState: state, contacts: contacts, messages: &n.messages, unapplied: &n.Applies.Unapplied, forwarder: &n.Forwarder,
 		hasRecentWrite: n.appender.HasRecentWrite, mustPause: n.Changer.mustPauseProposals, drainReady: n.drainReady,
-		isCatchingUp: n.Receiver.IsCatchingUp, getTransfer: n.Sender.GetTransfer,
+		isCatchingUp: n.Receiver.IsCatchingUp, getTransfer: n.Sender.GetTransfer, hasExecuted: n.Applies.HasExecuted,
 		stager: proposal.Stager{Loop: n.Loop, CongestionWindow: congestionWindow},
 	}
 	firstID := n.Config.Random.Uint64() >> 1

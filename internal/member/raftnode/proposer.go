@@ -43,6 +43,7 @@ type proposer struct {
 	isCatchingUp              func(leader *peernet.Peer) bool
 	getTransfer               func(*peernet.Peer) *checkpoint.Transfer
 	drainReady                func()
+	hasExecuted               func(index uint64) bool
 
 	stager    proposal.Stager
 	forwarder *proposal.Forwarder
@@ -92,6 +93,7 @@ func (p *proposer) flush(now time.Duration) {
 	p.messages.congestionWindow.observeCommitIndex(p.HardState.GetCommit(), now)
 	p.flushProposals()
 	p.flushStaged(now)
+	p.continueExpiry(now)
 	if len(p.queue) > 0 {
 		p.queueStartTime = min(cmp.Or(p.queueStartTime, now), now)
 	} else if p.queueStartTime != 0 {
@@ -141,12 +143,12 @@ func (p *proposer) isAwaitingSync() bool {
 	return p.IsLeader() && p.hasRecentWrite() && p.unapplied.HasUncommitted(p.HardState.GetCommit())
 }
 
-// isAwaitingExpiry reports whether a mass expiry is in progress, and the leader has an unapplied entry. Each entry
+// isAwaitingExpiry reports whether a mass expiry is in progress below LevelCapacity, and the leader has an unapplied entry. Each entry
 // then ends many keys, so entries at the usual rate would queue commits behind all of them (journal/slow-corners.md).
 func (p *proposer) isAwaitingExpiry() bool {
 	applied, commitIndex := p.applied, p.HardState.GetCommit()
-	return applied.ExpiredCount >= MinMassExpiryCount && p.IsLeader() && p.contacts.hasRecentQuorum() &&
-		(commitIndex > applied.Snapshot.Index || p.unapplied.HasUncommitted(commitIndex))
+	return applied.ExpiredCount >= MinMassExpiryCount && applied.Snapshot.Level < statemachine.LevelCapacity && p.IsLeader() &&
+		p.contacts.hasRecentQuorum() && (commitIndex > applied.Snapshot.Index || p.unapplied.HasUncommitted(commitIndex))
 }
 
 // shouldHoldProposals is the only rule that delays a small commit to batch it.
@@ -360,9 +362,7 @@ func (p *proposer) tick() {
 	p.forwarder.Tick()
 	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier or a lease.
 	applied, now := p.applied, p.readLogClock()
-	if p.hasExpiryBacklog() {
-		p.startExpiry()
-	} else if p.IsLeader() && applied.HasDeadline && now-p.stampTime >= applied.NextDeadline {
+	if p.IsLeader() && !p.hasExpiryBacklog() && applied.HasDeadline && now-p.stampTime >= applied.NextDeadline {
 		p.addEmptyBatch()
 	}
 }

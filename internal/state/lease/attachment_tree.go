@@ -3,8 +3,12 @@ package lease
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
+	"unsafe"
+
+	"holloway.example/rootcast/internal/platform/prefetch"
 )
 
 // noDeadline is the least deadline of attachments that all have a lease.
@@ -216,6 +220,46 @@ func (t *attachmentTree) removeKey(n *attachmentNode, key string) (rest *attachm
 
 // remove removes the attachment of a key that has one.
 func (t *attachmentTree) remove(key string) { t.root, _ = t.removeKey(t.root, key) }
+
+// removeAll is remove for each of keys. It first loads the paths of several, so that their cache misses overlap.
+func (t *attachmentTree) removeAll(keys []string) {
+	const groupSize = 32
+	for group := range slices.Chunk(keys, groupSize) {
+		var nodes [groupSize]*attachmentNode
+		for index := range group {
+			nodes[index] = t.root
+		}
+		for isDescending := len(group) > 1; isDescending; {
+			isDescending = false
+			for _, n := range nodes[:len(group)] {
+				if n != nil {
+					prefetch.Value(unsafe.StringData(n.key))
+				}
+			}
+			for index, key := range group {
+				if n := nodes[index]; n != nil {
+					nodes[index], isDescending = n.selectChild(key), true
+					prefetch.Value(nodes[index])
+				}
+			}
+		}
+		for _, key := range group {
+			t.remove(key)
+		}
+	}
+}
+
+// selectChild returns the next node on the path to key, or nil if n has key.
+func (n *attachmentNode) selectChild(key string) *attachmentNode {
+	switch order := strings.Compare(key, n.key); {
+	case order < 0:
+		return n.left
+	case order > 0:
+		return n.right
+	default:
+		return nil
+	}
+}
 
 // removePrefix removes the keys that start with prefix, and returns their subtree.
 func (t *attachmentTree) removePrefix(prefix string) *attachmentNode {

@@ -59,7 +59,7 @@ func TestAttachmentsMatchModel(t *testing.T) {
 						delete(model, attached.key)
 					}
 				}
-				statetest.RequireEqual(t, "revoked keys", table.removeLease(1, nil), expected)
+				statetest.RequireEqual(t, "revoked keys", table.Revoke(1), expected)
 				grantLease(1)
 			},
 			"sweep":   func(t *rapid.T) { table.sweepDetached(rapid.IntRange(1, 5).Draw(t, "count")) },

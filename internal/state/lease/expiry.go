@@ -3,6 +3,7 @@ package lease
 import (
 	"iter"
 	"strings"
+	"sync"
 	"time"
 
 	"holloway.example/rootcast/internal/state/replicated"
@@ -10,6 +11,9 @@ import (
 
 // MaxExpiryCount bounds the deadlines and keys of one expiry. With one more lease, it is below kv.MaxCommitOperations.
 const MaxExpiryCount = 4096
+
+// minConcurrentRemovals attachments take longer to remove than another thread takes to wake.
+const minConcurrentRemovals = 32
 
 // FindNextDeadline returns a lower bound on the log time at which a lease or a key expires.
 func (t *Table) FindNextDeadline(now time.Duration) (deadline time.Duration, isFound bool) {
@@ -29,16 +33,21 @@ func (t *Table) HasDueDeadline(now time.Duration) bool {
 	return isFound
 }
 
-// Expire ends the leases and TTLs whose deadline has passed, until the deadlines and keys number maxCount. The caller must delete keys.
+// Expire ends the leases and TTLs whose deadline has passed, until the deadlines and keys number maxCount. Unless none ends, it passes their keys
+// to deleteKeys, which must not use the table.
 // extendKey returns a later deadline for a key whose TTL has ended, or zero.
-func (t *Table) Expire(now time.Duration, maxCount int, extendKey func(key string) time.Duration) (keys []string, endedCount int) {
+func (t *Table) Expire(now time.Duration, maxCount int, extendKey func(key string) time.Duration, deleteKeys func([]string)) (endedCount int) {
+	// Keys with a lease have no deadline, so their removal from attachments can wait.
+	var keys, leasedKeys []string
 	for count := 0; count+len(keys) < maxCount; count++ {
 		id, key, isFound := t.findDue(now)
 		if !isFound {
 			break
 		}
 		if id != 0 {
+			previousCount := len(keys)
 			keys = t.removeLease(id, keys)
+			leasedKeys = append(leasedKeys, keys[previousCount:]...)
 		} else if deadline := extendKey(key); deadline != 0 {
 			attached, _ := t.attachments.findAttachment(key)
 			t.setDeadline(attached, deadline)
@@ -49,7 +58,17 @@ func (t *Table) Expire(now time.Duration, maxCount int, extendKey func(key strin
 		}
 		endedCount++
 	}
-	return keys, endedCount
+	var removal sync.WaitGroup
+	if len(leasedKeys) >= minConcurrentRemovals {
+		removal.Go(func() { t.attachments.removeAll(leasedKeys) })
+	} else {
+		t.attachments.removeAll(leasedKeys)
+	}
+	if endedCount > 0 {
+		deleteKeys(keys)
+	}
+	removal.Wait()
+	return endedCount
 }
 
 // Sweep does one log entry's share of the cleanup after prefix deletions.

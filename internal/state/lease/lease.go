@@ -32,7 +32,11 @@ func (t *Table) Renew(context replicated.Context, user uint32, id kv.LeaseID) ti
 func (t *Table) ExtendAll(now time.Duration) { t.extendedAt = now }
 
 // Revoke removes a lease if it exists, and returns its keys, which the caller must delete.
-func (t *Table) Revoke(id kv.LeaseID) []string { return t.removeLease(id, nil) }
+func (t *Table) Revoke(id kv.LeaseID) []string {
+	keys := t.removeLease(id, nil)
+	t.attachments.removeAll(keys)
+	return keys
+}
 
 // AuthorizeOperations checks that the restricted user granted every existing lease that operations name.
 // A revocation deletes the lease's keys, so it needs a grant for each.

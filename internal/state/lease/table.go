@@ -235,16 +235,15 @@ func (t *Table) removeLeaseRecord(id kv.LeaseID) {
 	t.isChanged = true
 }
 
-// removeLease removes a lease if it exists, and appends its keys to keys.
+// removeLease removes a lease if it exists, and appends its keys to keys. The caller removes those from attachments.
 func (t *Table) removeLease(id kv.LeaseID, keys []string) []string {
 	if _, exists := t.live[id]; !exists {
 		return keys
 	}
 	t.removeLeaseRecord(id)
 	for _, leased := range t.listLeasedKeys(id) {
-		t.removeLeasedKey(leased)
-		if t.isAttached(leased) {
-			t.attachments.remove(leased.key)
+		t.leasedKeys.Delete(leased)
+		if len(t.detached) == 0 || t.isAttached(leased) {
 			keys = append(keys, leased.key)
 		}
 	}

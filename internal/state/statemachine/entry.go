@@ -27,6 +27,7 @@ const (
 	commandPause
 	commandStart
 	commandMemoryLimit
+	commandExpiry
 )
 
 type command struct {

@@ -1,17 +1,33 @@
 package statemachine
 
 import (
+	"encoding/binary"
 	"time"
 
 	"holloway.example/rootcast/internal/state/lease"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // Ending a lease with a key takes about 15 µs, so a million take many seconds. From LevelCapacity on, an entry
-// with commands does none of that work while earlier entries have left a backlog, except as much as its commands add.
-// The leader proposes entries without commands for it, at the pace of its machine. See journal/mass-expiry.md.
+// does none of that work while earlier entries have left a backlog, except as much as its commands add.
+// The leader proposes commands for it, at the pace of its machine. See journal/mass-expiry.md.
 
-// expiryStepCount replaces lease.MaxExpiryCount before the commands of an entry, from LevelCapacity on.
-const expiryStepCount = 512
+// These bound the deadlines and keys of AppendExpiry. From LevelCapacity on, an entry without a backlog ends MinExpiryCount before its commands.
+const (
+	MinExpiryCount = 512
+	MaxExpiryCount = lease.MaxExpiryCount
+)
+
+// AppendExpiry appends a command that ends up to count due deadlines and their keys. It needs LevelCapacity.
+func AppendExpiry(batch []byte, count int) []byte {
+	return appendCommand(batch, command{kind: commandExpiry, body: binary.AppendUvarint(nil, uint64(count))})
+}
+
+func (m *Machine) applyExpiry(body []byte) {
+	if count, _, _ := replicated.SplitUvarint(body); m.level >= LevelCapacity {
+		m.expireLeases(int(min(count, MaxExpiryCount)))
+	}
+}
 
 // applyEntry advances log time by elapsed, ends what is then due, and applies the commands of batch.
 func (m *Machine) applyEntry(elapsed time.Duration, batch []byte) {
@@ -21,8 +37,8 @@ func (m *Machine) applyEntry(elapsed time.Duration, batch []byte) {
 	isPaced := m.level >= LevelCapacity
 	if isPaced {
 		m.scaleCommitTable()
-		if !m.leases.HasDueDeadline(previousTime) || len(batch) == 0 {
-			m.expireLeases(expiryStepCount)
+		if !m.leases.HasDueDeadline(previousTime) {
+			m.expireLeases(MinExpiryCount)
 		}
 	} else {
 		m.expireLeases(lease.MaxExpiryCount)
@@ -41,10 +57,11 @@ func (m *Machine) applyEntry(elapsed time.Duration, batch []byte) {
 
 // expireLeases ends, in one commit, leases and keys whose deadline has passed. It stops once the deadlines and keys number maxCount.
 func (m *Machine) expireLeases(maxCount int) {
-	if keys, endedCount := m.leases.Expire(m.logTime, maxCount, m.extendGatheredValue); endedCount > 0 {
-		m.pending.ExpiredCount += endedCount + len(keys)
+	endedCount := m.leases.Expire(m.logTime, maxCount, m.extendGatheredValue, func(keys []string) {
+		m.pending.ExpiredCount += len(keys)
 		m.commitDeletions(keys)
-	}
+	})
+	m.pending.ExpiredCount += endedCount
 }
 
 // addDeadline lowers the update's NextDeadline to deadline, a log time, if hasDeadline.

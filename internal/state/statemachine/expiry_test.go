@@ -25,7 +25,7 @@ func (d *driver) grantLeasesWithKeys(leaseCount int, ttl time.Duration) {
 }
 
 func TestCommitsDoNotWorkOffAnExpiryBacklog(t *testing.T) {
-	const leaseCount, leasesPerStep = 2000, expiryStepCount / 2
+	const leaseCount, leasesPerStep = 2000, MinExpiryCount / 2
 	d := newDriverAtLevel(LevelCapacity)
 	d.grantLeasesWithKeys(leaseCount, time.Second)
 	requireLeaseCount := func(subject string, update *Update, expectedCount int) {
@@ -37,14 +37,14 @@ func TestCommitsDoNotWorkOffAnExpiryBacklog(t *testing.T) {
 	requireLeaseCount("the deadline", d.applyBatch(time.Second, buildCommit()), leaseCount-leasesPerStep)
 	d.Machine = restoreState(t, d.State())
 	requireLeaseCount("a commit", d.applyBatch(time.Millisecond, buildCommit()), leaseCount-leasesPerStep)
-	for expectedCount := leaseCount - 2*leasesPerStep; d.leases.GetUsage().LeaseCount > 0; expectedCount -= leasesPerStep {
-		requireLeaseCount("an entry without commands", d.applyBatch(0, nil), max(expectedCount, 0))
+	for expectedCount := leaseCount - 3*leasesPerStep; d.leases.GetUsage().LeaseCount > 0; expectedCount -= 2 * leasesPerStep {
+		requireLeaseCount("a step", d.applyBatch(0, AppendExpiry(nil, 2*MinExpiryCount)), max(expectedCount, 0))
 	}
 	requireEqual(t, "key count", d.State().Tree.KeyCount(), 1)
 }
 
 func TestPutsWithATTLDoNotOutrunTheExpiry(t *testing.T) {
-	const keysPerEntry = 20 * expiryStepCount
+	const keysPerEntry = 20 * MinExpiryCount
 	d := newDriverAtLevel(LevelCapacity)
 	for entryIndex := range 20 {
 		var operations []kv.Operation
@@ -67,7 +67,7 @@ func BenchmarkMassExpiry(b *testing.B) {
 		b.StartTimer()
 		for d.State().Tree.KeyCount() > 0 {
 			startTime := time.Now()
-			d.Apply(d.index+1, EncodeEntry(10*time.Second, nil))
+			d.Apply(d.index+1, EncodeEntry(10*time.Second, AppendExpiry(nil, MinExpiryCount)))
 			executeTime += time.Since(startTime)
 			startTime = time.Now()
 			d.Publish()

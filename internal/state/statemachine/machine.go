@@ -152,6 +152,8 @@ func (m *Machine) applyCommands(batch []byte) {
 			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: m.applyIdentifiedChanges(next.body)})
 		case commandMemoryLimit:
 			m.applyMemoryLimit(next.body)
+		case commandExpiry:
+			m.applyExpiry(next.body)
 		case commandPause:
 			m.applyPause(next.body)
 		case commandRenewal:
