@@ -50,6 +50,22 @@ The first controller decided every 20 ms, and called an interval slow if a share
 - **The first second had a p99 of 17 to 38 ms.** The first limit, a quarter of the rate, was still too high, and came after 60 ms. It is now an eighth, and intervals take 10 ms.
 - A unit test found that a light user's last commit before an idle time counted as present after it.
 
+The second controller lowers a limit by a tenth in a slow interval, and raises it by a 1,024th of the user's earlier rate. The same machine, 10 s, one run each.
+The last three rows raise it half as fast, which gained nothing.
+
+| The heavy user's brokers | Its commits/s; alone | Others' p50, p99 before, ms | Beside it | Ratio of the p99s | p99 of the first second; of the median one |
+|---|---|---|---|---|---|
+| All | 4,000; 70,000 | 2.1, 4.7 | 3.1, 14.8 | 3.1 | 56; 11.5 |
+| Apart | 8,000; 129,000 | 1.8, 4.2 | 2.4, 8.3 | 2.0 | 24; 6.5 |
+| One | 6,000; 109,000 | 2.1, 4.8 | 2.7, 8.0 | 1.7 | 15; 6.6 |
+| All | 6,000; 92,000 | 2.2, 4.7 | 2.9, 9.9 | 2.1 | 60; 7.6 |
+| Apart | 7,000; 119,000 | 1.9, 4.0 | 2.5, 9.1 | 2.2 | 34; 7.0 |
+| One | 4,000; 88,000 | 2.0, 4.8 | 2.9, 8.7 | 1.8 | 26; 6.5 |
+
+**The goal of 2 is met only about half the time, and the heavy user is at its least limit throughout.** The likely cause, which was not traced: any steady stream keeps a sync in progress, so
+another commit waits for up to two, whatever the rate. The first second, in which the commits in flight drain and are refused, is still the worst.
+On a loaded host with a faster disk, a decrease of a twentieth and an increase of a 512th gave the heavy user 26,000 a second, at ratios of 3.4 and 1.0 that were mostly noise.
+
 A steady user must not pay for a slow disk, so nobody is limited below 1.25 times the rate that it had without slow commits. At the least limit the usual latency is learned again, which ends a limit that does not help.
 
 ## A job's start is no stream

@@ -37,3 +37,31 @@ A cold one-level listing still takes a round trip for each large directory, and 
 
 One run of `--workload scheduler --scale local --keys 100000 --duration 3s`, with all nodes and the generator on 2 cores, missed 2 ms: the medians were 3.6 ms for a count,
 3.3 for the newest 20 and 2.7 for the head, from 9 to 25 samples each. The cause was not examined. Locks ran at 424 a second with 4 contenders, and 475 with 1,000.
+
+## The first count at a broker
+
+Those 3.6 ms were the TLS handshake of the bulk link: 5 calls a second on 64 brokers are nearly all a broker's first. `--phases count --duration 4s` on 8 cores of a loaded host, one run each:
+
+| Variant | Count p50, ms |
+|---|---|
+| Before | 3.7 |
+| Small fetches use the parent link while the bulk link is dialed | 2.5 |
+| They dial nothing, one at a time | 1.2 |
+
+## Beside etcd
+
+`--workload scheduler --scale local --keys 100000 --duration 4s --warmup 1s`, alternately with `--target etcd`, on 8 cores of a loaded host. The queue has 100,000 jobs. No call failed.
+
+| | Rootcast | etcd | Goal |
+|---|---|---|---|
+| Count, p50 in ms | 1.6, 1.2, 1.3 | 11, 15, 12 | 2 |
+| Newest 20 | 0.9, 0.9, 1.1 | 148, 240, 230 | 2 |
+| Head | 0.7, 0.8, 0.7 | 11, 12, 14 | 2 |
+| Claims a second, of 200 workers | 33,300, 22,500, 27,300 | 72, 119, 86 | 20,000 |
+| Archive, p50 in ms | 1.9, 1.0, 1.0 | 4.4, 4.3, 6.2 | One commit |
+| p99 from an event to its follower at 10,000 a second, ms | 7.8, 8.5, 5.2 | 34, 19, 24 | |
+| Locks a second, of 4 contenders | 910, 463, 836 | 39, 40, 40 | |
+| Of 1,000 | 483, 335, 741 | 149, 174, 104 | Half of that with 4 |
+
+A median of the first three rows has 15 to 26 samples. Rootcast's claims empty the queue within 3 to 4 s.
+One run of `--phases events --commit-rate 100000 --duration 1m --brokers 8 --connections 4` appended 100,018 a second. The follower that stalled for that minute missed none, and the other's p99 was 94 ms.

@@ -16,8 +16,8 @@ const (
 	// maxOccasionalCount occasional commits of a user pass while it stays heavy: four of each of a million ranks.
 	maxOccasionalCount = 4 << 20
 	// These divide the rate at which a user was limited into its first limit, its least one, and the increase in one interval.
-	firstLimitDivisor, minLimitDivisor, limitStepDivisor = 8, 16, 512
-	limitDecrease                                        = 0.95
+	firstLimitDivisor, minLimitDivisor, limitStepDivisor = 8, 16, 1024
+	limitDecrease                                        = 0.9
 	// A user is not limited below harmlessHeadroom times its mean rate in about harmlessIntervalCount intervals that were not slow.
 	harmlessHeadroom, harmlessIntervalCount = 1.25, 128
 )
