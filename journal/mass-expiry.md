@@ -71,5 +71,10 @@ The leader now proposes a command with a count, and the next one once that is ex
 | 2 of them, on a loaded host: the round trip grew with the step, which grew to 880 leases | Loaded, 8 | 11.7 | 0.7, 8.7 |
 | 3 of the least recent round trip | Idle, 16 | 12.8, 15.3, 14.0 | 1.2, 4.0; 1.4, 4.1; 1.2, 4.0 |
 | 2 of it, and the treap's removals beside the keys' deletion | Loaded, 16 | 19.6, 19.7 | 1.0, 1.8; 0.8, 2.2 |
+| One step is replicated while the one before is executed, which takes longer one time in three | Loaded, 16 | 17.5, 17.7 | 0.9, 1.2; 0.8, 1.2 |
+| **The same, two times in three** | Loaded, 16 | 14.0, 16.0, 11.5 | 0.8, 1.1; 1.9, 3.8; 0.6, 0.9 |
+
+The last design reads no clock. Its other commits have a p99 of 10 to 26 ms, and handoffs, which wait for a build too, 2.4 to 2.7 times their p50.
+The design before it is "raftnode: size the steps of a mass expiry by the log's round trip".
 
 Loading 32 paths of the treap at once took its share of a profile from 5.2 to 4.2 µs a lease. The rest of that is the copy of each path.

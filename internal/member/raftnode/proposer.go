@@ -93,7 +93,7 @@ func (p *proposer) flush(now time.Duration) {
 	p.messages.congestionWindow.observeCommitIndex(p.HardState.GetCommit(), now)
 	p.flushProposals()
 	p.flushStaged(now)
-	p.continueExpiry(now)
+	p.continueExpiry()
 	if len(p.queue) > 0 {
 		p.queueStartTime = min(cmp.Or(p.queueStartTime, now), now)
 	} else if p.queueStartTime != 0 {
