@@ -60,6 +60,7 @@ func (b *Batch) Read(ctx context.Context, options ...ReadOption) error {
 }
 
 // ReadAt reads the keys at exactly the version of token, or fails with ErrSnapshotExpired.
+// It keeps that version for another 15 s, space permitting, and no limit on pins refuses it.
 func (b *Batch) ReadAt(ctx context.Context, token Token) error {
 	return b.readExactVersion(ctx, token, false)
 }

@@ -14,7 +14,7 @@ import (
 
 // LeaseID names a lease. It is the version of the grant, and no fencing token: a later leader can hold an earlier lease.
 // Use the version of the commit that created the leader's key for that.
-// A forced recovery or a bootstrap reuses IDs, so a session must Observe a token of the lease's store before it uses an ID from another client.
+// A later store can repeat an ID if a clock was wrong, so a session must Observe a token of the lease's store before it uses an ID from another client.
 type LeaseID = kv.LeaseID
 
 // Limits on leases and expiring keys.

@@ -42,7 +42,7 @@ func Eventual() ReadOption { return ReadOption{kind: clientcore.OptionEventual} 
 // OneLevel makes List return one entry with IsPrefix for all the keys under each deeper component.
 func OneLevel() ReadOption { return ReadOption{kind: clientcore.OptionOneLevel} }
 
-// KeysOnly makes List omit values.
+// KeysOnly makes List omit values. The broker still fetches those of up to 2 KiB, which are inside the tree's nodes.
 func KeysOnly() ReadOption { return ReadOption{kind: clientcore.OptionKeysOnly} }
 
 // mergeOptions combines options, whose kinds must be in allowed.

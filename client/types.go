@@ -136,7 +136,8 @@ func IfAbsent(key string) Condition {
 }
 
 // IfUnchangedSince holds unless key was written or deleted after version, even if it was absent before and after.
-// It can also fail for an absent key that a later deletion covered, or after 65,536 deletions of other keys.
+// It can also fail for an absent key that a later deletion covered, or after 65,536 deletions of other keys,
+// or if any deletion was followed by the rise to feature level 5.
 func IfUnchangedSince(key string, version uint64) Condition {
 	return Condition{Kind: kv.ConditionUnchangedSince, Key: key, Version: version}
 }

@@ -41,3 +41,7 @@ By calculation, a relay with 108 children on 10 Gbit/s needs 22 s for that, and 
 - 200,000 ranks on the 16 brokers of `dense`, at the rates above: 0.91 and 0.83 s, with a handoff p99 of 27 ms.
 - 2,000 Python ranks with 64 B each, in 16 processes, on two cores together with the store: 1.6, 1.6 and 2.4 s. A put, a barrier and a listing took 3.2, 2.7 and 3.6 s.
 - A value between 2 and 128 KiB took two round trips through the tree, one for its manifest and one for its chunks. A listing now fetches those of a page in batches, since one caller for each node has such values.
+
+## When the keys of a failed round go
+
+They are deleted 0.5 s after the round's last rank has stopped waiting, or 10 s later if a broker died. The value of a rank that is killed just before it arrives lasts 15 s.

@@ -155,3 +155,28 @@ at their full sizes, so the heap stays at its limit. A trace at each new peak sh
 - The margin is 8 MiB, from measurements and not from a proof. Nothing sheds the 16,384 native connections that a leaf accepts.
 - Under all native overloads, large Redis commands are almost never served: the broker does not read a streamed commit within its timeout.
 - One connection can still hold a largest command beside a largest reply (docs/redis.md). That was not measured.
+
+## The bounds in release 0.9.0
+
+A leaf's caches have 32 MiB, and 44 MiB more while requests and buffers do not need it. A relay's have 256 MiB, and 400 more for large listings and values.
+
+| Node | `GOMAXPROCS` | `GOMEMLIMIT` |
+|---|---|---|
+| Leaf | 1 | 96 MiB, plus `--cache-bytes` if given |
+| Relay | 3, plus one for each loop | For each loop 900 MiB, plus `--cache-bytes` if given |
+| Member | all CPUs, with one serving loop for every 2, up to 8 | A part of its memory limit. A higher value that you set is ignored |
+
+`GOMEMLIMIT` is a soft limit. If a leaf's live memory exceeds it by 6 MiB, and also exceeds 102 MiB, the leaf closes the clients that buffer the most.
+Unless you set `GOGC`, a member collects garbage once its heap has grown by half, and by at least 96 MiB. It lets the heap grow up to four times as much to keep collections a second apart.
+
+These fixed bounds protect a node from overload. A leaf has one event loop. Each loop of a relay, and each serving loop of a member, has its own bounds.
+
+| Bound of one event loop | Leaf | Relay or member | At the bound |
+|---|---|---|---|
+| Connections | 16,384 | 65,536 | New ones are refused |
+| Unwritten output of one client | 256 KiB | 1 MiB | Its requests are not read |
+| Unwritten output in total | 54 MiB | 256 MiB | The slowest connection is closed, stalled clients first |
+| Input and output together | 54 MiB, less the use of the next row and of the Redis gateway. At least 38 MiB, unless those pass 44 MiB | A relay: 320 MiB, likewise, at least 128 MiB | The same. A large commit first waits for the previous one to leave |
+| Open watches and connections together | 35 MiB: about 22,000 watches of one client or restricted user with short keys, and 20,000 with keys of 80 bytes | 224 MiB | A watch ends with `ErrQuotaExceeded`. A client gets at most twice what remains free. The watches of child brokers and of 0.8.0 clients count only in the next row |
+| Requests, watches, awaited keys and connections together | 20 MiB, and up to 20 more for watches | 256 MiB, likewise | `ErrOverloaded`. A client gets at most as much as remains free. The node cache shrinks as this grows |
+| Partly received requests | 2 MiB, plus one request | 64 MiB, plus one request | Requests above 2 KiB wait. A restricted user gets half. A request that advances by less than 128 KiB in 10 s closes its connection, as does a restricted user's that blocks another user and advances by less than 2 MiB in 2 s |

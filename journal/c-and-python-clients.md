@@ -39,3 +39,43 @@ looks up the name of `::ffff:127.0.0.1` for each connection, and waited for DNS.
 
 In one of three runs a Python `get` took 2.2 times Go's (87 and 40 µs), and in the others 1.0 times. Go's own time varied twofold on that busy machine.
 The goal of at most twice needs a run on an idle one. Nothing was measured across machines, or with NCCL.
+
+## Figures of each client
+
+The tables show the ranges of three alternating runs of `.ci/clients benchmark calls broadcast gather`, with 3 members and 8 brokers on one 32-core
+Xeon at 2.8 GHz. **The machine was busy with other work** (load average 20 to 24), so small differences mean nothing.
+
+| One session's mean, in µs | Go | C | Python |
+|---|---|---|---|
+| Cached `get` | 40 to 79 | 65 to 72 | 75 to 87 |
+| `add` | 1,114 to 1,249 | 1,071 to 1,163 | 1,020 to 1,404 |
+| `barrier` of one rank | 2,109 to 2,263 | 2,100 to 2,209 | 2,113 to 2,263 |
+
+A rendezvous runs from the first connect to the last return. Each rank is a thread with its own connection, in one of 64 processes.
+In a *broadcast*, all read one ID, as NCCL does. In a *gather*, all publish an address and read every other. Both include PyTorch's store barrier.
+
+| Seconds | Broadcast, Rootcast | Broadcast, TCPStore | Gather, Rootcast | Gather, TCPStore |
+|---|---|---|---|---|
+| 64 ranks | 0.014 to 0.023 | 0.010 to 0.012 | 0.026 to 0.032 | 0.017 to 0.018 |
+| 1,024 ranks | 0.06 to 0.11 | 0.10 to 0.20 | 0.20 to 0.33 | 0.62 to 1.0 |
+| 4,096 ranks | 0.20 to 0.27 | 0.42 to 0.66 | 1.9 to 2.0 | 34 to 36 |
+
+TCPStore is neither replicated nor durable, and is faster for a small job. Its times include a name lookup for each connection, which failed at once here.
+With all processes confined to 4 cores, a broadcast to 4,096 ranks took 0.55 to 0.61 s, against 0.63 to 0.72 s for TCPStore.
+
+These are the ranges of three alternating runs of `.ci/clients benchmark calls --brokers 2`. One session, 3 members and the brokers shared two cores of a busy Xeon.
+A fence or an allgather has one rank. A command also starts a process and connects, which takes 6 to 9 ms. Large moves wait for their share of the members' time.
+
+| Mean, in ms | Go | C | Python | Command |
+|---|---|---|---|---|
+| Fence, 1 write | 1 to 2.5 | 1.2 to 1.7 | 1.3 to 1.7 | 9.2 to 12 |
+| Fence, 1,000 writes | 2.7 to 5.4 | 3.1 to 4 | 3.8 to 4.1 | 11 to 16 |
+| Allgather, 64 B | 1.4 to 2.8 | 1.9 to 2.4 | 1.8 to 2.1 | 8.1 to 13 |
+| Allgather, 1 MiB | 16 to 80 | 21 to 40 | 21 to 28 | 39 to 51 |
+| 2 moves, 1 key | 1 to 2.3 | 1.3 to 2.2 | 1.7 to 1.9 | 14 to 23 |
+| 2 moves, 10,000 keys | 220 to 240 | 220 to 240 | 220 to 230 | 230 |
+| Lock and unlock | 1.4 to 3.1 | 1.7 to 2.8 | 1.6 to 2.2 | 18 to 27 |
+| List, last 20 | 0.038 to 0.042 | 0.029 to 0.032 | 0.033 to 0.047 | 5.7 to 9.3 |
+| List, 10,000 | 5.2 to 6.1 | 2.6 to 3.6 | 6.2 to 8.9 | 19 to 28 |
+| Count, 1 | 0.019 to 0.024 | 0.017 to 0.022 | 0.02 to 0.024 | 5.7 to 9.1 |
+| Count, 10,000 | 0.038 to 0.041 | 0.028 to 0.035 | 0.039 to 0.042 | 5.9 to 9 |

@@ -74,3 +74,24 @@ with `ErrWrongStore`, although the session had seen nothing: 7 of 16 runs of the
 on the token, so that the store can be replaced. Binding at the first *reply* needs none, because the ID is still set once. A reply that
 loses the race against another store's is discarded, and for a commit that is `ErrOutcomeUnknown`. A commit that may be in the old
 store's log is never sent to the new one, whose backup may or may not include it.
+
+## The rules in release 0.9.0
+
+| Mechanism | Behaviour |
+|---|---|
+| Backoff | Jittered, from 1–2 ms up to 100–200 ms |
+| Attempt timeout | 2 s, doubling up to 16 s while attempts time out. A commit gets 1 s more for every 4 MB |
+| Failover | A retryable failure moves that call to the next endpoint. If it succeeds there, later calls start there |
+| Paused broker | With several endpoints, the client pings a silent connection, and closes it after 1.2 to 1.6 s. It waits 1 s for a handshake. Later calls then start at the next endpoint. This holds for every kind of call, whatever its deadline. Behind a large commit, the ping is a handshake on another connection |
+| Idle connection | A commit that follows 5 s without one first repeats the handshake on another connection, to get a recent log index for deduplication |
+| Refused commits | Retries stop up to 2 s before the deadline, because an interrupted attempt would make the outcome unknown |
+| Flow control | At most 64 MiB of unanswered requests on a connection, plus one request. Further calls back off, except the renewals of leases and pins |
+
+- `Dial` waits for a socket that does not exist yet. It fails at once if every endpoint denies permission, speaks another protocol or is not a socket.
+- A lease is renewed three times a TTL, and a lost renewal is retried only after 2 to 4 s. That is why the manual advises a TTL of at least 10 s.
+- A read counts at most 16 keys against the limit on concurrent calls. While the running calls stall, the limit doubles every 100 ms. A pipelined call's first attempt has no limit.
+- While a barrier call waits, its client's commits above 32 KiB share a second connection.
+- A pipeline opens one more connection for each client. A call that needs a retry, reads a value above 2 KiB or waits at a barrier for over 6 s continues on a goroutine and the client's own connection, as does each `List` and `Count`.
+- A rank of a fence sends a second request if it still waits after 6 s or two fifths of its timeout, or if its session has not seen the end of the name's previous round.
+- Canceled watches do not count against a broker's limit. If their memory is not yet free, a new watch waits.
+- A pin is renewed every 5 s. A listing of several pages or of a value above 2 KiB takes one, and so does a transfer of values that lasts over 1 s.

@@ -43,3 +43,8 @@ path than production's. Deleting it on exit would turn each restart of `dev` int
 
 A `--bootstrap` flag on `member run` would stay in service files and in `dev.json`, and would create a second history after
 a wipe. Bootstrap is a separate command, which also refuses a member that still has a witness.
+
+## Further rules
+
+Ports are from 10000 to 32767, and `dev.toml` is rewritten with new ones on each run, which is why a store whose members changed cannot resume. Only one `dev` can use a directory at a time.
+Its output is queued like a node's log, so a closed or unread pipe does not stop it.

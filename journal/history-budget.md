@@ -52,3 +52,10 @@ The cost of a larger window, with 1M keys, three members with a limit of 39 GiB 
 
 By calculation, 200M keys of 150 bytes need a memory limit of about 90 GiB for a handle of five minutes under 160,000 uniform overwrites a second, and more during a checkpoint.
 With less, the handle expires when the free memory is used.
+
+## The budgets in release 0.9.0
+
+A member keeps old snapshots for 10 s, within a sixteenth of its memory limit plus a sixteenth of the data. A small write retains about 3 KB.
+Commits that replace more than 16 KiB each get less: about 256 MiB in place of the part of the limit.
+Pinned snapshots may take the memory that the data and those leave free, up to 1 GiB plus twice the data of the largest snapshot. A pin retains what has been overwritten since, so at most one copy.
+At 160,000 scattered commits a second, 10 s of history takes about 5 GiB, and a pin of 200M keys retains 27 GiB after five minutes.

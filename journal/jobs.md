@@ -58,3 +58,7 @@ first of those was full, at 700,000 jobs, and then stayed between 212 and 215 Mi
 
 `TestSlurmRunsPrologAndEpilog` runs Slurm 22.05 with two nodes, and requeues a job once. The scripts run on the controller, so no compute node has the certificate.
 Its first run found that `exec` failed a job whose rank was reaped before its process group had a guard.
+
+## Two details
+
+A command that no leader has answered begins again at an election. The renewal age of `job inspect` is the time from a lease's last renewal to the store's last log entry.

@@ -130,3 +130,23 @@ No run used a cgroup limit. The library `automemlimit` reads it, and resident me
 - **The repaired store of 0.8.0 died during its refill.** A checkpoint retained the deleted tree, the slabs grew, and the Go heap then could not. Under a limit that the kernel enforces,
   the last export is now aborted at the budget, and under an rlimit the heap yields to the mapped slabs, not to the occupied ones.
 - **A steady load strands 3% of the nodes' budget,** which made the quota of a full store fall. The first steps are now free.
+
+## What fits in release 0.9.0
+
+The quota leaves a quarter of the memory for tree nodes spare, and at least 1 GiB or half of it. A checkpoint, a transfer or a backup needs that
+for the entries that commits replace before it has reached them.
+
+An entry counts with its estimated memory, which gives no credit for the prefixes that keys share:
+
+| Key | Value | Counts as | Keys and values, as a part of a limit of 3 GiB | Of 64 GiB |
+|---|---|---|---|---|
+| 12 B | empty | 31 B | 11% | 26% |
+| 1,024 B | empty | 2,467 B | 11% | 28% |
+| 40 B | 110 B | 205 B | 20% | 50% |
+| 16 B | 1,000 B | 1,268 B | 22% | 54% |
+| 16 B | 2,049 B | 2,428 B | 23% | 57% |
+| 16 B | 16 MiB | 16.8 MiB | 26% | 64% |
+
+The column for 3 GiB is measured under `RLIMIT_DATA`, and the last is calculated.
+
+In a full store of more than a few GiB, an export is aborted once the writes during it exceed about one for every five small entries. Fragmentation lowers the quota by up to three quarters of the unusable memory.

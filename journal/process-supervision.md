@@ -54,3 +54,10 @@ failure; and when a wrapper script died of SIGTERM, the rest of its group was ki
 
 Ignoring SIGPIPE alone leaves a node blocked on a full pipe. `O_NONBLOCK` would change the pipe for every process that shares it, and does
 nothing for a hung file system. So a goroutine writes from a bounded queue. The Go runtime still writes a crash report directly to standard error.
+
+## Further rules of `lease run`
+
+- `lease supervise` has the same deadline as `lease run`. If only that process is killed, `lease run` ends the rest and exits with 2.
+- A nested `lease run` or `exec` sends SIGTERM to its own processes.
+- While `lease run` revokes its lease, SIGINT, SIGTERM or SIGHUP limits that wait to 5 s, and does not change the exit status.
+- Linux does not enforce `ulimit -x`, so a lowered value distinguishes the program's orphans from those of earlier children. Only a privileged process can raise it again, and it is unreadable only for a set-group-ID process that `/proc` hides.

@@ -54,3 +54,33 @@ Assignment in turn took 4, 18 and 16 ms in single runs: validating the names dom
 
 `ReadSlurmTopology` was compared with `scontrol show topology` of Slurm 22.05 on one file with continuation lines, quotes, an `Include`, nested switches and a node on two switches. The leaf switches were equal.
 Blocks follow the syntax of later releases, and were not compared. Upper switches are only validated: grouping by them would need more relays at depth 1 than `fanout`, or uneven ones.
+
+## The tree in release 0.9.0
+
+- The order of the file sets the depths. The first `fanout` brokers attach to the members. Each further level holds up to `fanout` children for each
+  broker of the level above. At fanout 64, up to 4,160 brokers are within two hops of a member.
+- A broker with children is a *relay*, and any other a *leaf*. Put the most reliable machines first.
+- Names select the parent within a level, and the relays get equal shares. So a change of the file moves few brokers.
+- A group counts as one broker in that tree, and its other brokers attach below its first. That broker can therefore have
+  up to twice `fanout` children.
+- A broker's parents, in order of preference, are its relay, up to two other relays of the same depth, and every member.
+  Siblings have different fallbacks, so the children of a failed parent spread out. A parent always has a lower depth,
+  so failover cannot form a cycle. A broker returns to its preferred parent when that is healthy again.
+- A busy broker also leaves a parent that is merely slow. architecture.md says when.
+- A relay that attaches to the members reads from a follower where it can, which leaves the leader more time for commits.
+
+A rack omits members, dedicated relays, and the hosts of an earlier rack. `--brokers` can give a rack's hosts their addresses.
+
+### What a change moves
+
+Other brokers whose preferred parent changes, with consecutive names and the `fanout` of `init`. Each removal is the worst of nine positions.
+
+| Change | 4,000 brokers | 12,000 | 20,000 | 12,000 in racks of 40 |
+|---|---|---|---|---|
+| Retire a leaf | 1 | 0 | 0 | 0 |
+| Retire a relay | 142 | 218 | 142 | 53 |
+| Append 40 brokers | 74 | 26 | 0 | 0 |
+| Remove 40 leaves, or a rack | 98 | 131 | 0 | 22 |
+
+Names without consecutive numbers moved up to 6 brokers for a leaf, and up to 513 otherwise. A change that adds or drops a relay also moves a relay's share. A change of `fanout` moves most brokers.
+Release 0.8.0 has the same relays, and selects among them in turn. Its brokers can share a tree with later ones, but most of them move at any change.

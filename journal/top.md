@@ -53,3 +53,16 @@ The first simulation reached only a third of the brokers: its frontends lacked t
 Each hop merges the waits for a key, so the members together know all keys, but not who waits, and a wait stays there for up to 30 s after its client has left.
 The query therefore goes down to the children that wait under the prefix, and each broker counts only its own clients. A restricted user can start it, so a child of a member runs one at a time, 100 ms apart.
 It is a request of its own, since the MPI launcher calls `InspectPrefix` on every node.
+
+## Accuracy and limits
+
+- A request and its reply count for the prefix of its first key, cut to 256 bytes. A request without a key counts only for its user.
+- A broker counts its requests exactly, and divides them among users and prefixes by sampling. A quarter of one broker's requests has a standard error of 36% among 140, and of 7% among 10,000.
+  More brokers or a longer `--duration` reduce it.
+- Each node forwards its 256 largest rows. If any were dropped, the line `omitted` bounds how much a rate can be too low.
+- The figures omit the brokers in the lines `no answer` and `release 0.8.0`. A broker takes part in four measurements at once. The exit status is 75 only if no member answered.
+
+On 8 cores of a Xeon, `top` took 1.05 s for 1,000 brokers under load, and 1.8 s with one of them paused. It took 1.02 s for 12,000 simulated brokers (`BenchmarkExascaleTop`).
+Brokers measure nothing unless it runs. One run costs a leaf with 140 requests a second about 0.3 ms of CPU time, which is 2 to 3% of its use in that second, and a relay about 1%.
+
+`--json` prints `total`, `users`, `prefixes`, `max_omitted_rate`, `measured_broker_count`, `unanswered_brokers`, `outdated_brokers` and `unanswered_members`. A prefix that is not UTF-8 is in `prefix_base64`.

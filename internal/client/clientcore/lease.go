@@ -29,7 +29,7 @@ func (s *Session) RecordLease(id kv.LeaseID) {
 	}
 }
 
-// bindLeaseStore must succeed before the session sends id. A forced recovery or a bootstrap reuses lease IDs, so a session without
+// bindLeaseStore must succeed before the session sends id. With a wrong clock, a later store can repeat a lease ID, so a session without
 // a token must not adopt the broker's store. It takes the store of the inherited lease, or of the client's leases if there is exactly one.
 func (s *Session) bindLeaseStore(id kv.LeaseID) error {
 	grants := &s.Client.grants

@@ -1,4 +1,4 @@
-"""With a session file, an allgather command that is run again after a crash must resume its round (docs/allgather.md).
+"""With a session file, an allgather command that is run again after a crash must resume its round (docs/barriers.md).
 
 Rank 1 is paused for 8 s, so the store drops its value and both ranks repeat the round internally. Rank 0 is killed
 after the repetition has completed. Its session file precedes the first round. --control omits the pause of 8 s.
