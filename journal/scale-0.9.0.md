@@ -11,3 +11,53 @@ One machine cannot answer these.
    Eight machines with 14 relays each, loaded directly, suffice.
 3. **Does `exascale` hold on 12,000 broker processes and a million connections,** with `jobs`, a start of 1M ranks, the leader's death, a power loss and a restart of all brokers?
    It needs more than 500 busy cores.
+
+All machines are virtual, with 8 vCPUs and 32 GiB on shared hosts. Pairs are handoff p50 / p99 in milliseconds, and each figure is from one run.
+A machine's byte counters count its traffic twice, inside and outside its tunnel, so they are halved here.
+
+## 1. Power loss
+
+Nine machines for 11 minutes: 13 core-hours. The nodes are those of "test: wait for a killed node's exit with a pidfd". A power loss kills the member without closing its
+connections and drops its unsynced writes. The witness was deleted before each restart. Before each loss, an unsynced file was written beside the data, and it was lost every time.
+
+| Load on three members | Losses | Commits of `durability` | Its longest | `jobs` |
+|---|---|---|---|---|
+| 20,000 commits/s for 150 s; 16 to 18 checkpoints a member | 2 of the leader, 1 of a follower, 6 of all | 148,580, none lost | 4.7 s | 19.9M answers, no violation or failure |
+| 10,000 commits/s for 75 s, with disks capped at 30 MiB/s | 3 of all | 44,268, none lost | 13.6 s | 5.1M answers, the same |
+
+Seven of the 30 losses of a member left an unfinished checkpoint. The members ended both runs with one root hash.
+
+**This does not test `O_DSYNC`.** The machines' power loss keeps every direct write, and tears no block. It tests the frames that pass through the page cache, the checkpoints' files and the recovery.
+Any sync also saves all creations and renames. Only the storage package's crash tests cover those cases.
+
+### One machine's share
+
+Five members, and four machines with one relay, 109 leaves, 9,100 connections and a generator each, at a 110th of the target's rates. Their steal time was 1, 24, 25 and 57%.
+
+- **A machine needs 5.4 cores:** 2.3 to 3.0 for the leaves, 0.3 to 0.7 for the relay, 1.7 for the generator, and the rest for its tunnel. It used 4 GiB. So the target needs 110 such machines, and no fewer.
+- **The relays' read window was the latency.** `jobs` had 297 / 8,454, and 76,940 failures, nearly all on the machine with 57%. Reads that waited for the window waited 350 to 1,830 ms on average, and then 9 to 96 ms for a member, which used under one core.
+- **A fence of only 36,400 ranks took 17 s** beside that load. The ranks run at idle priority, and the last made its first call after 7.8 s.
+- **Mistake:** the script restarted brokers before the killed ones had closed their sockets. Some exited, and the remaining runs waited for them for 200 s.
+
+## 2. The members' capacity
+
+Thirteen machines for 7 minutes: 13 core-hours. The nodes are those of "config: select parents by name". 112 brokers attached directly to the members, and pipelined generators ran 1M sessions on them.
+**Mistake:** all were meant to be relays, but the tree filled nine of them with the declared children, so 103 were leaves. Those send more packets and have smaller caches.
+
+| Members, keys | Offered commits and reads a second | Completed | Handoff | Failed calls | Members' apply stage, ms | Leader's cores | Its output, MB/s |
+|---|---|---|---|---|---|---|---|
+| 5, 10M | 400, none | All | 12 / 33 | 0 | | | |
+| | 40,000, 2M | All | 34 / 176 | 0 | 3 to 28 | 2.6 | 118 |
+| | 80,000, 4M | All | 66 / 261 | 0 | 12 to 90 | 3.8 | 240 |
+| | 160,000, none | 126,000 | 375 / failed | 0.55M | 40 to 249 | 3.7 | 207 |
+| | 160,000, 8M | 123,000, 4.9M | 537 / failed | 5.2M | 36 to 143 | 4.5 | 260 |
+| 3, 2M | 80,000, 4M | All | 48 / 257 | 578, in the warm-up | 7 to 20 | 3.7 | 207 |
+| | 160,000, none | All | 84 / 938 | 9,823, in the first 8 s | 30 to 40 | 4.2 | 235 |
+| | 160,000, 8M | 140,000, 4.5M | 725 / failed | 7.3M | 64 to 168 | 4.9 | 346 |
+
+No answer was wrong. Two of the five members had 25 to 60% steal time, and the other three 1 to 16%.
+
+- **Wrong guess: that the links cap the rate at 200 MB/s.** The leader sent 346.
+- **The apply stage grows first.** Building the tree was half of the leader's profile at 160,000 commits/s, and the tunnel took 1.3 to 2 more cores.
+- **An overloaded leader handed over,** in three of the four runs at 160,000, from the quietest machine to a noisier one. Twice it was the leader again 5 s later.
+- **A fence of 1M ranks filled the leader's commit backlog.** It took 16.2 s, and a second one about 9 s. During the first, 4,600 calls of other jobs failed as overloaded.
