@@ -8,7 +8,7 @@ One machine cannot answer these.
    A killed process keeps its page cache. Three members and four brokers' machines suffice. Two more members on the same cluster size the next run:
    what one machine's share of the target costs over a real network, and which rate five members' links carry.
 2. **Can members of 8 cores serve the target's rates to 112 relays over these links, and are five or three better?** A fault in the scripts ended the first cluster's runs before this one.
-   Eight machines with 14 relays each, loaded directly, suffice.
+   Eight machines with 14 relays each, loaded directly, suffice. After the fixes that it caused, the same cluster must show whether they hold on a real network, before the large run depends on them.
 3. **Does `exascale` hold on 12,000 broker processes and a million connections,** with `jobs`, a start of 1M ranks, the leader's death, a power loss and a restart of all brokers?
    It needs more than 500 busy cores.
 
