@@ -61,3 +61,19 @@ No answer was wrong. Two of the five members had 25 to 60% steal time, and the o
 - **The apply stage grows first.** Building the tree was half of the leader's profile at 160,000 commits/s, and the tunnel took 1.3 to 2 more cores.
 - **An overloaded leader handed over,** in three of the four runs at 160,000, from the quietest machine to a noisier one. Twice it was the leader again 5 s later.
 - **A fence of 1M ranks filled the leader's commit backlog.** It took 16.2 s, and a second one about 9 s. During the first, 4,600 calls of other jobs failed as overloaded.
+
+### After the fixes
+
+Thirteen machines for 5 minutes: 9 core-hours. The nodes are those of "flow: keep a leaf from adopting the delay of its relay's queue", with [the windows' changes](window-jitter.md), a window for merged commits and faster builds of the tree.
+Three other things changed too, so the gain is not the fixes' alone: the members were the five machines with the least steal time, all 112 brokers were relays, and the store had 3M keys.
+
+| Load | Completed | Handoff | Failed calls | Members' apply stage, ms | Leader's cores | Its output, MB/s |
+|---|---|---|---|---|---|---|
+| 80,000, 4M | All | 23 / 82 | 0 | 2 to 7 | 2.8 | 157 |
+| 120,000, 6M | All | 39 / 146 | 0 | 4 to 13 | 3.5 | 236 |
+| 160,000, 8M | 144,000, 5.8M | 55 / 1,319 | 4.8M | 5 to 18 | 3.6 | 291 |
+
+- **At the target the generators failed, not the members.** Their lateness p99 was 26 s, on machines with up to 55% steal time.
+- **The fence of 1M ranks** completed after 8.1 and 5.1 s, and its reads ended after 15.9 and 10.9 s. No call failed, and other jobs had 24 / 121.
+- **The share, on eight machines,** had 46 / 2,507 and no failure, or 37 / 279 without the two noisiest. Queued reads waited 11 to 35 ms in a relay, and 79 and 225 ms on those two. A fence of its 72,800 ranks took 1.8 s.
+- A machine with half of its cores stolen cannot run its share, so the large run must select its machines.
