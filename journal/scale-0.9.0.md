@@ -10,7 +10,7 @@ One machine cannot answer these.
 2. **Can members of 8 cores serve the target's rates to 112 relays over these links, and are five or three better?** A fault in the scripts ended the first cluster's runs before this one.
    Eight machines with 14 relays each, loaded directly, suffice. After the fixes that it caused, the same cluster must show whether they hold on a real network, before the large run depends on them.
 3. **Does `exascale` hold on 12,000 broker processes and a million connections,** with `jobs`, a start of 1M ranks, the leader's death, a power loss and a restart of all brokers?
-   It needs more than 500 busy cores.
+   It needs about 600 busy cores: 110 machines for the brokers and five for the members.
 
 All machines are virtual, with 8 vCPUs and 32 GiB on shared hosts. Pairs are handoff p50 / p99 in milliseconds, and each figure is from one run.
 A machine's byte counters count its traffic twice, inside and outside its tunnel, so they are halved here.
