@@ -15,7 +15,7 @@ another relay's machine and a member. It has no TLS, disk, queue or tree. It ran
 | Second | Peak, 3M keys, 150 s, all variants below | 37 / 157 | 34 / 140 |
 
 It is not a lower bound. It draws its machines at random, whereas the store leaves slow ones, and Go's `net/rpc` takes more wakeups than the store's loop.
-But it shows that **these hosts miss the goal without any store.** [docs/scale.md](../docs/scale.md) has the same comparison for the final runs.
+But it shows that **these hosts miss the goal without any store.** [scale-0.4.0.md](scale-0.4.0.md#the-releases-figures) has the same comparison for the final runs.
 
 ## Five designs within one run
 

@@ -77,3 +77,67 @@ Three other things changed too, so the gain is not the fixes' alone: the members
 - **The fence of 1M ranks** completed after 8.1 and 5.1 s, and its reads ended after 15.9 and 10.9 s. No call failed, and other jobs had 24 / 121.
 - **The share, on eight machines,** had 46 / 2,507 and no failure, or 37 / 279 without the two noisiest. Queued reads waited 11 to 35 ms in a relay, and 79 and 225 ms on those two. A fence of its 72,800 ranks took 1.8 s.
 - A machine with half of its cores stolen cannot run its share, so the large run must select its machines.
+
+## 3. 12,100 brokers
+
+132 machines were started, and probed for 5 s with a small local benchmark. Their steal time had the quartiles 5, 15 and 32%. The members were the best five of the first 20, and the worst 17 were released.
+The other 110 each ran a relay, 109 leaves and a generator. The cluster was held for 20 minutes: 305 core-hours. The nodes are those of "docs: state the cost and the accuracy of top".
+In the *spread* tree a machine's leaves are under all relays, and *by rack* they are under its own. The *quiet* machines of a run are the three quarters with the least steal time.
+
+`jobs` ran for 15 s after 5 s of warm-up, on 1M sessions with a connection each. Load is a share of the target. No run had a violation.
+
+| Members, keys, tree | Load | Commits and reads a second | Handoff | Quiet machines | `hops` | Lateness p99 | Failed calls |
+|---|---|---|---|---|---|---|---|
+| 5, 30M, spread | Idle | 420, 190 | 23 / 84 | 21 / 59 | 18 / 70 | 8 | 0 |
+| | 25% | 41,000, 2.0M | 50 / 516 | 45 / 239 | 50 / 283 | 90 | 0 |
+| | 50% | 80,000, 4.0M | 95 / 1,737 | 86 / 406 | 66 / 282 | 1,130 | 0 |
+| | 75% | 121,000, 6.1M | 226 / 4,162 | 189 / 2,638 | 80 / 323 | 6,816 | 105,862 |
+| | 100% | **48,000,** 4.6M | Failed | Failed | 104 / 2,730 | 10,748 | 7.2M |
+| 5, 30M, by rack | 100% | **55,000,** 6.8M | 9,110 / failed | 9,437 / failed | 43 / 198 | 10,813 | 2.9M |
+| | 50% for 60 s, with the leader's death | 79,000, 4.0M | 49 / 1,237 | 42 / 485 | 34 / 212 | 207 | 26 |
+| 3, 2M, by rack | 75% | **8,000,** 5.9M | Failed | Failed | | 10,420 | 2.3M |
+| | 100% | **93,000,** 2.9M | 4,227 / failed | 3,834 / failed | | 11,600 | 12.9M |
+| | 25% for 65 s, with a power loss | 39,000, 2.0M | 5,571 / failed | 5,833 / failed | | 1,835 | 66,418 |
+
+The median broker's machine had 15 to 24% steal time under load, and the worst about 60%. The probe predicted little: machines changed between quiet and noisy within minutes.
+
+### The collapse
+
+Overload did not saturate the store. It nearly stopped its commits, while the apply stage fell to 1 to 5 ms. In the first 8 s of the spread run at 100%, the leader still made about 155,000 commits a second in 15 to 34 ms. Then:
+
+1. **The leader handed over,** because "another member answers sooner". That happened 14 times on this cluster. In the run by rack the successor was 145,000 versions behind, and the leader refused all commits for over 5 s while it had nothing uncommitted.
+   Twice a handover expired, and the next began at once.
+2. **Refused commits came back without backpressure.** An error frees its part of a relay's window at once. The leader refused up to 530,000 commits a second, as handing over or as overloaded.
+3. **Replication fell to 2 or 3 MB/s for each follower,** with 16 MiB in flight, and took 5 to 11 s. That is about one peer's share of a saturated tunnel, and `hops` had a p99 of 2.7 s in one such run. The sockets were not sampled, so this step is an inference.
+4. **Leaves left their slow relays for the members,** which had up to 850 children in place of about 30.
+
+The second cluster had shown the handovers. Its brokers had no children to retry and to move, so it only saturated.
+
+### Faults
+
+| Fault | Result |
+|---|---|
+| The leader is cut off and loses power, at 50% | Of 220 writers, the longest commit of a machine took 0.58 s at the median, and 3.1 s at most. All 287,676 commits were present. Handoff p50 was 258 and 100 in two seconds, and then 52. 26 calls timed out, none on a quiet machine. The member had recovered 19 s after its restart. Its data was on a disk that keeps unsynced writes |
+| All three members lose power within 2 s, at 25% | All 149,052 commits were present, with the [new log writer](log-write-thread.md). Two members had an unfinished checkpoint. There was a leader 6.5 s after the restart, **but the longest commits took 32 s:** the backlog started the collapse above, with two expired handovers |
+| All 12,100 brokers are killed and restarted within 0.7 s, at 12,000 commits/s | The longest commit of a machine took 1.0 to 2.3 s, and 1.4 s at the median. None failed |
+
+### Job starts
+
+1,000,010 ranks with a connection each, beside 10,000 commits and 100,000 reads a second. No call failed.
+
+| Mode, tree | Barrier complete, s | All reads done, s | Other jobs | `hops` |
+|---|---|---|---|---|
+| Fence, spread | 16.8, with a handover; 8.8 | 34.2; 17.3 | 65 / 864 | 35 / 243 |
+| Fence, by rack | 7.8; 9.7 | 18.7; 21.9 | 47 / 522 | 24 / 153 |
+| Put, spread | 6.9 | 18.0 | 122 / 934 | 35 / 218 |
+| Allgather of 47,960 ranks, spread | | 30.2 | 99 / 545 | 58 / 454 |
+
+- The ranks run at idle priority, and the slowest machine's last one made its first call after 3 to 5 s. One ordinary machine finished its reads after 12.9 to 15.7 s in the three fences without a handover.
+- Besides 16 peers for each rank, one rank on each broker reads an address of every broker. Those are 144M of the 160M keys.
+- In the allgather each machine received 109 copies of 12 MB. That of 1M ranks would be 28 GB for each machine, and was not run.
+
+### Other findings
+
+- `status --brokers` took 0.32 to 0.46 s without load and 1.8 to 3.0 s at 50%, and found all brokers. `top` took 1.85 to 1.91 s, but about 280 brokers did not answer it in time, with or without load.
+- The load of 30M keys took about 75 s. One member fell behind at its start, and needed three checkpoints in turn, until a minute after the load. The idle run overlaps the last of them.
+- The members' first start was seconds apart, and two of them discarded their bootstrap and recovered from the others.
