@@ -11,8 +11,10 @@ One machine cannot answer these.
    Eight machines with 14 relays each, loaded directly, suffice. After the fixes that it caused, the same cluster must show whether they hold on a real network, before the large run depends on them.
 3. **Does `exascale` hold on 12,000 broker processes and a million connections,** with `jobs`, a start of 1M ranks, the leader's death, a power loss and a restart of all brokers?
    It needs about 600 busy cores: 110 machines for the brokers and five for the members.
+4. **Do the fixes of the third run's collapse work on saturated links with many peers?** On loopback, CPU overload only saturated the store. A rate limit there cut commits to a tenth,
+   but caused no storm of refusals, and this kernel has no queue that shares a link by flow. Three members and 28 machines of 4 cores should reproduce it, with the old and the new nodes in turn.
 
-All machines are virtual, with 8 vCPUs and 32 GiB on shared hosts. Pairs are handoff p50 / p99 in milliseconds, and each figure is from one run.
+All machines are virtual and on shared hosts, with 8 vCPUs and 32 GiB unless stated. Pairs are handoff p50 / p99 in milliseconds, and each figure is from one run.
 A machine's byte counters count its traffic twice, inside and outside its tunnel, so they are halved here.
 
 ## 1. Power loss
