@@ -144,3 +144,29 @@ The second cluster had shown the handovers. Its brokers had no children to retry
 - `status --brokers` took 0.32 to 0.46 s without load and 1.8 to 3.0 s at 50%, and found all brokers. `top` took 1.85 to 1.91 s, but about 280 brokers did not answer it in time, with or without load.
 - The load of 30M keys took about 75 s. One member fell behind at its start, and needed three checkpoints in turn, until a minute after the load. The idle run overlaps the last of them.
 - The members' first start was seconds apart, and two of them discarded their bootstrap and recovered from the others.
+
+## 4. The fixes of the collapse
+
+*Old* is the third run's nodes. *New* is "broker: keep an overloaded store at its capacity", with [the changes of the handover and of the windows](overload.md). Each had one run on each of two clusters of 31 machines,
+for 12 core-hours each. No machine was selected. There were three members, and 28 machines of 4 vCPUs with a relay each. No answer was wrong.
+
+| Cluster | Offered | Old | New |
+|---|---|---|---|
+| Members of 8 vCPUs; 224 leaves; pipelined generators | 180,000 commits and 4M reads a second | 144,000 and 2.9M; 2 handovers | 176,000 and 3.7M; 1 handover |
+| | A power loss of all members at 60,000, with a restart after 4 s | Longest commit 10.8 s; no failure | 10.8 s; no failure |
+| | A fence of 1M ranks: complete, and all read | 7.8 and 18.4 s | 5.3 and 15.2 s |
+| Members of 4 vCPUs on links of 400 Mbit/s; 756 leaves; 224,000 connections | 70,000 and 1M | **21,000** and 0.6M; up to 63,000 refusals a second | **42,000** and 0.6M; up to 3,000 |
+| | A power loss of all members at 22,000, with a restart after 6 s | Longest commit 18.6 s; 76 failures | Not comparable: it fell into the generators' setup |
+
+All 138,156 commits of `durability` were present after those four power losses.
+
+**The old nodes did not collapse as they had with 12,100 brokers,** so these runs do not show that the collapse is gone. On the capped links they showed the refusals and half of the throughput, and the new nodes showed neither.
+The first cluster's old run was its first, and one member had 42% steal time in that fence.
+
+## Open
+
+The six clusters took 364 core-hours.
+
+1. Repeat the target and the power loss on 12,100 brokers with the fixes. Sample the members' sockets, to test the inference about replication.
+2. The reads after a start of 1M ranks take 8 to 17 s on the slowest machine, and other jobs' p99 is 2 to 4 times that of `hops` meanwhile.
+3. A third of a large cluster's time went to starting it, to copying files and to loading keys. Runs of 15 s say nothing about slow changes.
