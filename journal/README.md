@@ -18,6 +18,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The MPI launcher](pmi.md)
 - [PMIx for Open MPI](pmix.md)
 - [A rank's later MPI program runs or is refused](later-mpi-programs.md)
+- [The writes and the barrier of a very large job](fence-at-scale.md)
 
 ## The data model
 
@@ -55,6 +56,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [What raised the p99 of `wide` after 0.3.0](wide-tail.md)
 - [Wakeups: Go's network poller, or something cheaper](wakeups.md)
 - [How a busy loop waits](polling.md)
+- [A thread for log writes](log-write-thread.md)
+- [The duration of a build](parallel-builds.md)
 
 ## Brokers and reads
 
@@ -81,6 +84,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Flow control with real processes on one machine](heavy-users.md)
 - [Workloads for slow machines and heavy users](slow-machine-workloads.md)
 - [Safety check of flow control](flow-safety.md)
+- [One user's small commits](fair-share.md)
+- [Saturating in place of collapsing](overload.md)
+- [Send windows on a jittery network](window-jitter.md)
 
 ## Storage, memory and recovery
 
@@ -125,6 +131,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The structure of the server and the broker](server-structure.md)
 - [One package for each subject of the replicated state](state-packages.md)
 - [What we take from Flux](flux.md)
+- [Nodes learn the members and the denials](roster.md)
+- [Spares](spares.md)
+- [Stable parents](stable-parents.md)
+- [Finding the busiest users and prefixes](top.md)
 
 ## Testing
 
@@ -140,6 +150,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Checks of the promise audit that could not fail](tests-that-could-not-fail.md)
 - [Three known issues that are limits](inherent-limits.md)
 - [Suspected bugs and recorded problems without a script](leads.md)
+- [Promise check of 0.9.0: operations](promise-check-0.9.0-operations.md)
+- [Promise check of 0.9.0: the job start and the clients](promise-check-0.9.0-job-start.md)
 
 ## Measurements
 
@@ -155,3 +167,4 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Runs at full scale](scale.md)
 - [Results of release 0.3.0 at full scale](scale-0.3.0.md)
 - [Runs at full scale for 0.4.0](scale-0.4.0.md)
+- [Runs on many machines for 0.9.0](scale-0.9.0.md)
