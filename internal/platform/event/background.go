@@ -7,6 +7,9 @@ const (
 	foregroundFactor = 3
 	// maxTasksPerBatch bounds the tasks that follow a long batch, or a pause of the process.
 	maxTasksPerBatch = 8
+	// A task of up to shortTaskDuration also follows a batch of fewer than fewRequestCount small requests. Most of such
+	// a batch's time is a fixed cost, and its requests would otherwise keep the loop from ever being idle.
+	shortTaskDuration, fewRequestCount = 500 * time.Microsecond, 32
 )
 
 // BackgroundQueue runs the steps of large transfers in a loop's idle time: one in each batch that has no small request,
@@ -18,8 +21,8 @@ type BackgroundQueue struct {
 	loop     Loop
 	tasks    []func()
 	isActive bool
-	// hasSmallRequest is set if the current batch has served one.
-	hasSmallRequest bool
+	// smallRequestCount is that of the current batch.
+	smallRequestCount int
 	// The last runCount tasks started at startTime. They took taskDuration each, until endTime. That includes writing their output.
 	runCount                         int
 	startTime, endTime, taskDuration time.Duration
@@ -47,7 +50,7 @@ func NewBackgroundQueue(loop Loop) *BackgroundQueue {
 }
 
 // CountSmallRequest records a request that large transfers must not delay. It reads no clock.
-func (q *BackgroundQueue) CountSmallRequest() { q.hasSmallRequest = true }
+func (q *BackgroundQueue) CountSmallRequest() { q.smallRequestCount++ }
 
 // Push runs task after the earlier ones. Callers bound the queue.
 func (q *BackgroundQueue) Push(task func()) {
@@ -63,7 +66,7 @@ func (q *BackgroundQueue) startBatch() {
 		q.endTime = q.loop.Now()
 		q.taskDuration, q.runCount = (q.endTime-q.startTime)/time.Duration(q.runCount), 0
 	}
-	q.hasSmallRequest, q.isActive = false, len(q.tasks) > 0
+	q.smallRequestCount, q.isActive = 0, len(q.tasks) > 0
 	if q.isActive {
 		q.loop.Defer(q.onBatchEnd)
 	}
@@ -72,8 +75,10 @@ func (q *BackgroundQueue) startBatch() {
 func (q *BackgroundQueue) runTasks() {
 	q.startTime = q.loop.Now()
 	dueCount := int((q.startTime - q.endTime) / max(foregroundFactor*q.taskDuration, 1))
-	if !q.hasSmallRequest || q.taskDuration == 0 {
+	if q.smallRequestCount == 0 || q.taskDuration == 0 {
 		dueCount = 1
+	} else if q.smallRequestCount < fewRequestCount && q.taskDuration <= shortTaskDuration {
+		dueCount = max(dueCount, 1)
 	}
 	q.runCount = min(dueCount, maxTasksPerBatch, len(q.tasks))
 	for range q.runCount {

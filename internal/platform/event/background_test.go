@@ -10,13 +10,20 @@ import (
 )
 
 func TestTasksGetTheIdleTimeAndAtLeastAQuarter(t *testing.T) {
-	const taskCount, taskDuration = 200, time.Millisecond
+	const taskCount, longTask, shortTask = 200, time.Millisecond, 200 * time.Microsecond
 	for _, test := range []struct {
 		name string
-		// Each batch serves small requests for requestDuration.
-		requestDuration    time.Duration
-		minShare, maxShare float64
-	}{{"idle", 0, 0.9, 1}, {"short batches", taskDuration / 2, 0.18, 0.3}, {"long batches", 10 * taskDuration, 0.18, 0.3}} {
+		// Each batch serves requestCount small requests for requestDuration.
+		taskDuration, requestDuration time.Duration
+		requestCount                  int
+		minShare, maxShare            float64
+	}{
+		{"idle", longTask, 0, 0, 0.9, 1},
+		{"short batches", longTask, longTask / 2, 1, 0.18, 0.3},
+		{"long batches", longTask, 10 * longTask, 1, 0.18, 0.3},
+		{"short tasks and few requests", shortTask, shortTask / 2, 1, 0.5, 0.7},
+		{"short tasks and many requests", shortTask, shortTask / 2, 100, 0.18, 0.3},
+	} {
 		world := simulated.NewWorld(1)
 		process := world.NewProcess(event.Peer{})
 		loop := process.NewLoop()
@@ -25,13 +32,15 @@ func TestTasksGetTheIdleTimeAndAtLeastAQuarter(t *testing.T) {
 		var serveRequests func()
 		serveRequests = func() {
 			process.AdvanceClock(test.requestDuration)
-			queue.CountSmallRequest()
+			for range test.requestCount {
+				queue.CountSmallRequest()
+			}
 			loop.Defer(func() { loop.Post(serveRequests) })
 		}
 		loop.Post(func() {
 			for index := range taskCount {
 				queue.Push(func() {
-					process.AdvanceClock(taskDuration)
+					process.AdvanceClock(test.taskDuration)
 					indexes = append(indexes, index)
 				})
 			}
@@ -42,7 +51,7 @@ func TestTasksGetTheIdleTimeAndAtLeastAQuarter(t *testing.T) {
 		if !world.RunUntil(time.Minute, func() bool { return len(indexes) == taskCount }) || !slices.IsSorted(indexes) {
 			t.Fatalf("%s: these tasks ran: %v", test.name, indexes)
 		}
-		if share := float64(taskCount*taskDuration) / float64(loop.Now()-startTime); share < test.minShare || share > test.maxShare {
+		if share := float64(taskCount*test.taskDuration) / float64(loop.Now()-startTime); share < test.minShare || share > test.maxShare {
 			t.Errorf("the tasks took %.2f of the time, expected %+v", share, test)
 		}
 	}
