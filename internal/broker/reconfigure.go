@@ -65,6 +65,7 @@ func (b *Broker) configureWindows() {
 		fetchRatio = min(max(subtreeFetchRatio/cmp.Or(b.config.SiblingCount, subtreeFetchRatio), minFetchRatio), leafFetchRatio)
 	}
 	minLimit = cmp.Or(b.config.MinCommitWindow, minLimit)
+	b.server.Background.SharesLightBatches = b.config.Role.IsRelay()
 	commits := &b.backend.commitTable
 	isBelowRelay := b.config.Role == role.Leaf || b.config.Role == role.Relay
 	commits.isTop = !isBelowRelay

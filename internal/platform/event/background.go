@@ -6,9 +6,7 @@ const (
 	// foregroundFactor is how much longer than the tasks a saturated loop serves small requests.
 	foregroundFactor = 3
 	// maxTasksPerBatch bounds the tasks that follow a long batch, or a pause of the process.
-	maxTasksPerBatch = 8
-	// A task of up to shortTaskDuration also follows a batch of fewer than fewRequestCount small requests. Most of such
-	// a batch's time is a fixed cost, and its requests would otherwise keep the loop from ever being idle.
+	maxTasksPerBatch                   = 8
 	shortTaskDuration, fewRequestCount = 500 * time.Microsecond, 32
 )
 
@@ -18,6 +16,10 @@ const (
 //
 // Invariant: isActive is set while a callback of the queue is posted or deferred.
 type BackgroundQueue struct {
+	// SharesLightBatches runs a task of up to shortTaskDuration in each batch of fewer than fewRequestCount small requests. Set it on a relay,
+	// which is seldom idle and sends a listing to many children. Elsewhere it only raised the latency beside scans. See journal/broker-cpu.md.
+	SharesLightBatches bool
+
 	loop     Loop
 	tasks    []func()
 	isActive bool
@@ -77,7 +79,7 @@ func (q *BackgroundQueue) runTasks() {
 	dueCount := int((q.startTime - q.endTime) / max(foregroundFactor*q.taskDuration, 1))
 	if q.smallRequestCount == 0 || q.taskDuration == 0 {
 		dueCount = 1
-	} else if q.smallRequestCount < fewRequestCount && q.taskDuration <= shortTaskDuration {
+	} else if q.SharesLightBatches && q.smallRequestCount < fewRequestCount && q.taskDuration <= shortTaskDuration {
 		dueCount = max(dueCount, 1)
 	}
 	q.runCount = min(dueCount, maxTasksPerBatch, len(q.tasks))

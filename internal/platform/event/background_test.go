@@ -28,6 +28,7 @@ func TestTasksGetTheIdleTimeAndAtLeastAQuarter(t *testing.T) {
 		process := world.NewProcess(event.Peer{})
 		loop := process.NewLoop()
 		queue, startTime := event.NewBackgroundQueue(loop), loop.Now()
+		queue.SharesLightBatches = true
 		var indexes []int
 		var serveRequests func()
 		serveRequests = func() {
