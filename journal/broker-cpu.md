@@ -40,3 +40,48 @@ cache, because only a key's second miss leaves the probation ring.
 
 At the target's share, in two pairs on a busy host, a relay took 0.34 and 0.49 cores against 0.36 and 0.55 with 0.8.0, and a leaf 0.0134 and 0.0131 against 0.0147 and 0.0142. That load lacked the other relays' writes.
 **Both still miss the goal of half.** A leaf wakes 260 times a second there, for about 50 µs each. A third of that is in system calls, and the same code takes a few µs in a batch.
+
+## Against 0.8.0
+
+Three alternating runs under one generator, on 32 virtual AMD EPYC cores, which are slower than the Xeon of [job-start-figures.md](job-start-figures.md). The commands are those of that entry.
+The first pair waited for its host's cores. The exchanges also have this release's cheaper fences. "Reads" is the time from the barrier's completion to the last read.
+
+| | 0.8.0 | Now | Goal |
+|---|---|---|---|
+| `saturate`, M reads/s | 1.68, 2.34, 2.32 | 2.00, 2.25, 2.23 | 12 times etcd, which has 0.40 in docs/performance.md |
+| `jobs` at `local`: brokers' cores | 2.29, 2.01, 2.03 | 2.38, 2.07, 2.20 | Half |
+| Members' cores | 4.26, 4.09, 4.18 | 3.69, 3.61, 3.63 | 3.2 with the brokers |
+| Fence at `dense`: reads, s | 1.6, 1.7; 1.2, 1.3; 1.2, 1.3 | 1.2, 1.6; 1.1, 1.1; 1.1, 1.2 | 1 with the fence |
+| Other jobs' handoff p99, ms | 510, 338, 252 | 136, 51, 48 | 50 |
+| With `--brokers 144 --sessions 50000 --ranks 200000` and light traffic: reads, s | 2.0, 2.1; 1.9, 1.9; 1.8, 1.8 | 1.5, 1.4; 1.5, 1.5; 1.5, 1.4 | |
+| Other jobs' handoff p99, ms | 424, 475, 426 | 63, 141, 82 | 50 |
+
+In the last case each of two relays passes 890,000 keys, at about 1.6 µs each. A relay of the target passes 145,000.
+At `dense`, 26 of the 32 cores are busy during the reads, about 20 of them with the other jobs. These did not shorten the reads, in two or three runs each:
+a fetch window of six times the size, four times as many reads in flight for the ranks, and Reno in place of BBR.
+
+## A listing beside traffic
+
+The benchmark of [bulk-reads.md](bulk-reads.md), with `--exchange-mode fence`, on those EPYC cores. Times are from the barrier's completion, and the roofline was measured before each run.
+
+| | Time, s | Multiple of the roofline | Other jobs' handoff p99, ms |
+|---|---|---|---|
+| Alone | 6.0, 5.0, 5.6 | 1.5, 1.4, 1.5 | |
+| Beside traffic | 13.4, 12.5, 12.5 | 3.3, 3.5, 3.3 | 28, 28, 26 |
+| The same in a later series | 16.6, 13.8 | 4.3, 3.0 | 28, 122 |
+| **A short step also follows a batch of few requests** | 13.0, 11.0 | 3.4, 2.4 | 25, 24 |
+
+The second cell of the third row waited for its host's cores, and a third pair, which waited 890 s, is omitted. So the gain is about a fifth in the one clean pair, and the goal of 3 is not reliably met.
+With that rule on all nodes, the handoff p99 beside `scans` in `noisy` rose from 7.5 and 7.9 to 9.1 and 9.6 ms, and the scans gained nothing. So only relays have it. That form was not timed again.
+
+## Learners add read capacity
+
+30 leaves with caches of 2 MB ran `saturate --scale dense --keys 300000 --sessions 15000 --connections 1 --duration 8s`. Each member shared one core with two busy loops, so that the members were the limit.
+
+| Members | M keys read a second |
+|---|---|
+| 3 voters | 2.13, 2.16, 2.21 |
+| 3 voters and 2 learners | 3.37, 3.23, 3.20 |
+
+That is 1.5 times the rate for 1.67 times the members. With a whole core for each member, the leaves and the generator were the limit, and learners added nothing.
+When learners joined a loaded cluster in one run on a busy host, the leaves spread unevenly: 17 of 30 were on the first learner, and none after the second had joined. The cause was not traced.

@@ -35,7 +35,8 @@ The first row ran with a higher rate of other reads, which lengthens its bursts.
 | Only the heaviest directory is paced | A job with thousands of ranks has the same key structure as thousands of jobs |
 | A least rate in place of a least limit | The rates of all relays must stay below the members' capacity, which is unknown |
 
-`TestLoadThatStartsOnASlowNetworkIsNotQueued` has the real brokers. Its median read took over 1.3 s before, and takes 18 and 29 ms.
+`TestLoadThatStartsOnASlowNetworkIsNotQueued` has the real brokers. Its median read took over 1.3 s before, and takes 18 and 31 ms.
+On 13 machines, the relays' mean wait in the queue then was 11 to 35 ms, and 79 and 225 ms on hosts with 35 and 50% steal time.
 
 ## Windows of leaves
 
