@@ -25,7 +25,7 @@ The placement makes no difference, so the queue is in the members. The [send win
 
 The same mechanism serves `grant --rate`. Three paths needed more:
 
-- A merged commit counts its parts, and is refused whole unless all fit. Its ranks then wait singly.
+- A merged commit counts its parts, and is refused whole unless all fit. Its ranks then wait singly, and are sent without waiting for the open merged commit: behind one of over 100 ms they had always exceeded the burst.
 - The Redis gateway merges up to thousands of commands. The next command would time out behind that debt, so the member answers `too large`, on which the gateway already splits its group.
 - A large commit travels through a follower. A restricted user's therefore always takes a reservation, which the leader counts.
 
@@ -65,6 +65,8 @@ The last three rows raise it half as fast, which gained nothing.
 **The goal of 2 is met only about half the time, and the heavy user is at its least limit throughout.** The likely cause, which was not traced: any steady stream keeps a sync in progress, so
 another commit waits for up to two, whatever the rate. The first second, in which the commits in flight drain and are refused, is still the worst.
 On a loaded host with a faster disk, a decrease of a twentieth and an increase of a 512th gave the heavy user 26,000 a second, at ratios of 3.4 and 1.0 that were mostly noise.
+
+A lone user then ran at 41,000 and 63,000 a second beside the earlier build's 84,000 and 79,000. One interval of few commits, at its start or in a stall, had made it its own light user. Only another user counts now.
 
 A steady user must not pay for a slow disk, so nobody is limited below 1.25 times the rate that it had without slow commits. At the least limit the usual latency is learned again, which ends a limit that does not help.
 

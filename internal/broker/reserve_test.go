@@ -11,6 +11,11 @@ import (
 )
 
 func TestOneBrokerGetsTheWholeRateAtAnyRoundTrip(t *testing.T) {
+	t.Run("commits", func(t *testing.T) { checkWholeRate(t, false) })
+	t.Run("fences", func(t *testing.T) { checkWholeRate(t, true) })
+}
+
+func checkWholeRate(t *testing.T, usesFences bool) {
 	const rate, commitCount = 200, 1000
 	for _, delay := range []time.Duration{0, 20 * time.Millisecond, 120 * time.Millisecond} {
 		w, member, _ := startGrantedChain(t, broker.Config{LinkDelay: transport.Delay{Base: delay}})
@@ -25,10 +30,18 @@ func TestOneBrokerGetsTheWholeRateAtAnyRoundTrip(t *testing.T) {
 				body := wire.CommitBody{ID: wire.CommitID{Sequence: c.lastID}, Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: "own/a"}}}}
 				commit := buildCommit(body)
 				commit.Timeout = time.Minute
-				ids = append(ids, c.send(commit))
+				if usesFences {
+					ids = append(ids, c.send(&wire.Fence{Commit: *commit, Name: "own/fence", Size: commitCount}))
+				} else {
+					ids = append(ids, c.send(commit))
+				}
 			}
 			for _, id := range ids {
-				if err := c.receive(id, &wire.CommitReply{}); kv.CodeOf(err) == kv.CodeOverloaded {
+				var reply wire.Message = &wire.CommitReply{}
+				if usesFences {
+					reply = &wire.FenceReply{}
+				}
+				if err := c.receive(id, reply); kv.CodeOf(err) == kv.CodeOverloaded {
 					refusedCount++
 				} else if err != nil {
 					t.Fatal(err)

@@ -114,14 +114,17 @@ func (t *fenceTable) authorizePart(r *Request, message *wire.Fence) {
 	}, func() {
 		r.check = nil
 		if rates := t.commits.rates; rates.needsReservation(r, &message.Commit) {
-			rates.enqueueCommit(r, &message.Commit, func() { t.addPart(r, message) })
+			rates.enqueueCommit(r, &message.Commit, func() {
+				// Parts that waited for an open merged commit could together exceed the burst of the rate.
+				t.scheduleGroup(t.addPart(r, message))
+			})
 		} else {
 			t.addPart(r, message)
 		}
 	})
 }
 
-func (t *fenceTable) addPart(r *Request, message *wire.Fence) {
+func (t *fenceTable) addPart(r *Request, message *wire.Fence) *fenceGroup {
 	key, body := fenceKey{message.Name, r.GetRestrictedUser()}, message.Commit.Body
 	group := t.groups[key]
 	if group == nil {
@@ -139,10 +142,17 @@ func (t *fenceTable) addPart(r *Request, message *wire.Fence) {
 	r.retain()
 	group.parts, group.unsent = append(binary.AppendUvarint(group.parts, uint64(len(body))), body...), append(group.unsent, added)
 	t.scheduleIfIdle(group)
+	return group
 }
 
 func (t *fenceTable) scheduleIfIdle(group *fenceGroup) {
-	if group.openCount == 0 && !group.isScheduled {
+	if group.openCount == 0 {
+		t.scheduleGroup(group)
+	}
+}
+
+func (t *fenceTable) scheduleGroup(group *fenceGroup) {
+	if !group.isScheduled {
 		group.isScheduled, t.scheduled = true, append(t.scheduled, group)
 		t.throttle.trigger()
 	}

@@ -33,11 +33,18 @@ type FairShare struct {
 	sampleCount, slowCount int
 	nextSampleTime         time.Duration
 
-	heavyUsers   map[uint32]*heavyUser
-	lightEndTime time.Duration
+	heavyUsers map[uint32]*heavyUser
+	// lightUsers holds the last two, newest first, because a heavy user itself looks light as it starts.
+	lightUsers [2]lightUser
 	// usualLatency ignores the samples while isDisturbed, which means that a heavy user could be slowed further.
 	usualLatency Median
 	isDisturbed  bool
+}
+
+// lightUser counts as present until endTime.
+type lightUser struct {
+	user    uint32
+	endTime time.Duration
 }
 
 // heavyUser is a user that was heavy recently. Rates are in commits a second.
@@ -96,25 +103,25 @@ func (f *FairShare) ObserveLatency(latency, now time.Duration) {
 func (f *FairShare) finishInterval(now time.Duration) {
 	seconds := (now - f.intervalStart).Seconds()
 	heavyDemand, lightDemand := f.classifyUsers(seconds, now)
-	if lightDemand > 0 {
-		f.lightEndTime = f.intervalStart + shareMemory
-	}
 	isSlow := slowSampleDivisor*f.slowCount > f.sampleCount
 	f.isDisturbed = false
 	for user, heavy := range f.heavyUsers {
-		rate := float64(f.counts[user]) / seconds
+		rate, lightEndTime := float64(f.counts[user])/seconds, f.lightUsers[0].endTime
+		if f.lightUsers[0].user == user {
+			lightEndTime = f.lightUsers[1].endTime
+		}
 		heavy.burstCount = min(max(heavy.burstCount+(rate-minHeavyRate)*seconds, 0), freeBurstCount)
 		switch {
 		case now >= heavy.heavyEndTime:
 			delete(f.heavyUsers, user)
-		case heavy.limit > 0 && now >= min(f.lightEndTime, heavy.limitEndTime):
+		case heavy.limit > 0 && now >= min(lightEndTime, heavy.limitEndTime):
 			heavy.limit = 0
 		case f.sampleCount == 0:
 		case heavy.limit > 0:
 			heavy.adaptLimit(rate, isSlow, now)
 		case !isSlow:
 			heavy.harmlessRate += (rate - heavy.harmlessRate) / harmlessIntervalCount
-		case now < f.lightEndTime && heavy.burstCount == freeBurstCount && heavy.heavyEndTime == now+shareMemory && heavyDemand >= 2*lightDemand:
+		case now < lightEndTime && heavy.burstCount == freeBurstCount && heavy.heavyEndTime == now+shareMemory && heavyDemand >= 2*lightDemand:
 			heavy.startLimit(rate, now)
 		}
 		f.isDisturbed = f.isDisturbed || heavy.burstCount == freeBurstCount && heavy.limit == 0 || heavy.limit > heavy.getMinLimit()
@@ -123,7 +130,7 @@ func (f *FairShare) finishInterval(now time.Duration) {
 	f.intervalStart, f.sampleCount, f.slowCount = now, 0, 0
 }
 
-// classifyUsers records the heavy users of the interval, and returns their total demand and that of the others.
+// classifyUsers records the heavy and light users of the interval, and returns the total demand of the heavy ones and of all others.
 func (f *FairShare) classifyUsers(seconds float64, now time.Duration) (heavyDemand, lightDemand int) {
 	// A user whose limit binds would commit as fast as before it.
 	measureDemand := func(user uint32) int {
@@ -142,6 +149,11 @@ func (f *FairShare) classifyUsers(seconds float64, now time.Duration) (heavyDema
 				f.heavyUsers[user] = &heavyUser{}
 			}
 			f.heavyUsers[user].heavyEndTime, heavyDemand = now+shareMemory, heavyDemand+demand
+		} else if heavy := f.heavyUsers[user]; heavy == nil || heavy.burstCount < freeBurstCount { // or else it has merely stalled
+			if f.lightUsers[0].user != user {
+				f.lightUsers[1] = f.lightUsers[0]
+			}
+			f.lightUsers[0] = lightUser{user, f.intervalStart + shareMemory}
 		}
 	}
 	return heavyDemand, totalDemand - heavyDemand

@@ -92,6 +92,17 @@ func TestFairShareFollowsTheLightUser(t *testing.T) {
 	}
 }
 
+func TestFairShareDoesNotTakeALoneUserForALightOne(t *testing.T) {
+	s := &sharedStore{harmlessRate: 30_000}
+	for range 5 {
+		// The user starts slowly, or stalls.
+		s.runLoad(300*time.Millisecond, 1000)
+		if admitted, _ := s.runLoad(time.Second, 100_000); admitted[0] != 100_000 {
+			t.Errorf("a lone user was admitted at %d a second", admitted[0])
+		}
+	}
+}
+
 func TestFairShareDoesNotBlameAUserForASlowerDisk(t *testing.T) {
 	s := &sharedStore{harmlessRate: 200_000}
 	s.runLoad(time.Second, 1000)
