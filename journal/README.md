@@ -70,6 +70,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Choosing a parent, and hedging](parent-choice.md)
 - [A leaf's second link: to other relays, or to a member](second-link.md)
 - [Reloading the cluster file](reload.md)
+- [What else a read costs](broker-cpu.md)
 
 ## Flow control
 
