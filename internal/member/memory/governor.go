@@ -49,8 +49,8 @@ type Governor struct {
 	current      atomic.Pointer[assessment]
 	history      atomic.Pointer[history.History]
 
-	// checkedBytes is the size of the slabs at the last check for exhaustion. It belongs to relieveShortage.
-	checkedBytes uint64
+	// checkedBytes is the size of the slabs at the last check for exhaustion, and peakBytes the largest at any shortage. They belong to relieveShortage.
+	checkedBytes, peakBytes uint64
 
 	exportsMutex sync.Mutex
 	exports      []*func() // oldest first
@@ -203,13 +203,20 @@ func (g *Governor) relieveShortage() {
 		}
 	}
 	g.limitHeap(current)
-	_, isShort := findShortLimit(abortSteps * current.stepBytes)
+	short, isShort := findShortLimit(abortSteps * current.stepBytes)
 	if (isShort || !current.selected.isAdvisory) && g.abortNewestExport(0) {
 		tree.Reclaim()
 	}
-	if isShort {
+	// An rlimit has counted the slabs since their first use, so a tree that replaces a dropped one needs nothing up to that size.
+	if isGrowing := g.recordPeak(slab.ReadUsage().OccupiedBytes); isShort && (isGrowing || !short.isRlimit) {
 		g.checkExhaustion(current)
 	}
+}
+
+// recordPeak reports whether occupiedBytes exceeds every earlier argument.
+func (g *Governor) recordPeak(occupiedBytes uint64) (isNew bool) {
+	isNew, g.peakBytes = occupiedBytes > g.peakBytes, max(g.peakBytes, occupiedBytes)
+	return isNew
 }
 
 // checkExhaustion ends the member if its slabs still grow near a limit of the kernel. Reusing their slots needs no memory.

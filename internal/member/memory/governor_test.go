@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -108,22 +109,28 @@ func TestImportMayExceedTheQuotaButNotTheBudget(t *testing.T) {
 	editor.Finish()
 }
 
-func TestEmptySlabsAreFreeUnderRlimit(t *testing.T) {
-	const treeBytes, marginBytes = 256 << 20, 4 << 30
-	overwriteTree(tree.New(1).Edit(), treeBytes, 1)
-	tree.Reclaim()
-	status, err := readProcessStatus()
+func TestOnlyGrowthPastThePeakExhaustsAnRlimit(t *testing.T) {
+	// The margin is below exitSteps, and leaves the test room.
+	const stepBytes, marginBytes = 256 << 20, 768 << 20
+	exhaustionCount := 0
+	g := &Governor{options: Options{OnExhausted: func(error) { exhaustionCount++ }}, maxHeapBytes: math.MaxInt64}
+	g.current.Store(&assessment{budget: budget{heapBytes: 4 << 30, stepBytes: stepBytes}})
+	defer debug.SetMemoryLimit(math.MaxInt64)
 	var original unix.Rlimit
-	if err = errors.Join(err, unix.Getrlimit(unix.RLIMIT_DATA, &original)); err == nil {
-		err = unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: status.VmData + marginBytes, Max: original.Max})
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = unix.Setrlimit(unix.RLIMIT_DATA, &original) }()
-	limits, _ := readLimits()
-	found := limits[slices.IndexFunc(limits, func(found limit) bool { return found.cause == "RLIMIT_DATA" })]
-	if freeBytes := found.totalBytes - found.usedBytes; freeBytes < marginBytes+treeBytes/2 {
-		t.Errorf("%d bytes are free, expected the margin of %d and the %d of the dropped tree", freeBytes, marginBytes, treeBytes)
+	for _, step := range []struct {
+		treeBytes     uint64
+		expectedCount int
+	}{{192 << 20, 1}, {8 << 20, 1}, {160 << 20, 1}, {352 << 20, 2}} {
+		tree.Reclaim()
+		built := overwriteTree(tree.New(1).Edit(), step.treeBytes, 1)
+		status, err := readProcessStatus()
+		if err = errors.Join(err, unix.Getrlimit(unix.RLIMIT_DATA, &original)); err == nil {
+			err = unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: status.VmData + marginBytes, Max: original.Max})
+		}
+		g.relieveShortage()
+		if err = errors.Join(err, unix.Setrlimit(unix.RLIMIT_DATA, &original)); err != nil || exhaustionCount != step.expectedCount {
+			t.Fatalf("%d exhaustions with error %v after a tree of %d bytes, expected %d", exhaustionCount, err, step.treeBytes, step.expectedCount)
+		}
+		runtime.KeepAlive(built)
 	}
 }

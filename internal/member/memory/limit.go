@@ -21,7 +21,7 @@ const systemDivisor = 16
 type limit struct {
 	cause      string
 	totalBytes uint64
-	// usedBytes is what the process has of totalBytes. For an rlimit it omits the empty slabs, which new nodes take without a mapping.
+	// usedBytes is what the process has of totalBytes.
 	usedBytes uint64
 	// reservedBytes is the address space that counts against an rlimit, and is neither the Go runtime's nor a slab.
 	reservedBytes uint64
@@ -51,14 +51,12 @@ func readLimits() ([]limit, error) {
 	}
 	runtimeBytes := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
 	metrics.Read(runtimeBytes)
-	slabs := slab.ReadUsage()
-	knownBytes, emptyBytes := runtimeBytes[0].Value.Uint64()+slabs.MappedBytes, slabs.MappedBytes-slabs.OccupiedBytes
-	addRlimit := func(resource int, cause string, mappedBytes uint64) {
+	knownBytes := runtimeBytes[0].Value.Uint64() + slab.ReadUsage().MappedBytes
+	addRlimit := func(resource int, cause string, usedBytes uint64) {
 		var rlimit unix.Rlimit
 		if unix.Getrlimit(resource, &rlimit) == nil && rlimit.Cur != unix.RLIM_INFINITY {
 			limits = append(limits, limit{
-				cause: cause, totalBytes: rlimit.Cur, isRlimit: true,
-				usedBytes: mappedBytes - min(emptyBytes, mappedBytes), reservedBytes: mappedBytes - min(knownBytes, mappedBytes),
+				cause: cause, totalBytes: rlimit.Cur, usedBytes: usedBytes, reservedBytes: usedBytes - min(knownBytes, usedBytes), isRlimit: true,
 			})
 		}
 	}
