@@ -176,7 +176,9 @@ static rootcast_status abort_barrier(const struct barrier *barrier, const char *
 
 static rootcast_status abort_wait(const struct barrier *barrier) {
   abort_barrier(barrier, "timed out");
-  if (barrier->missing_count == 0) extend_error(", and the missing ranks are unknown: %s", barrier->call->last_message);
+  const struct call *call = barrier->call;
+  const char *reason = call->last_status != ROOTCAST_OK ? call->last_message : "the timeout passed before a request was sent";
+  if (barrier->missing_count == 0) extend_error(", and the missing ranks are unknown: %s", reason);
   return ROOTCAST_BARRIER_ABORTED;
 }
 
