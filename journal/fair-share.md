@@ -89,3 +89,16 @@ The first limit also slowed a job whose ranks each put one key, which every real
 | `--other-user`, before this rule | 34 |
 
 The price is that such a start delays others as much as before, within the send windows.
+
+## Beside the earlier build
+
+Alternately, on 4 cores of a loaded host, with the heavy user on all brokers for 3 s. Its first moments are then over 1% of the handoffs, and so set the p99.
+
+| | Before | After |
+|---|---|---|
+| Others' handoff p50 beside it, ms (1.1 to 1.4 without it) | 13.5, 14.7, 13.7 | 1.4, 1.4, 1.4 |
+| Their p99 | 32, 39, 38 | 21, 23, 27 |
+| The heavy user's commits/s beside them | 54,000, 61,000, 58,000 | 5,000, 6,000, 3,000 |
+| Alone | 75,000, 88,000, 75,000 | 77,000, 70,000, 79,000 |
+
+The next thing to try is that onset: the windows admit about 2,000 commits before the first decision, and refusing and retrying them is a burst too.

@@ -82,6 +82,12 @@ func (g *generator) runNoisy(ctx context.Context) error {
 		return err
 	}
 	for _, name := range names {
+		if name == "commits" {
+			// The store limits a heavy user until a second after another's last commit.
+			if err := sleep(ctx, 2*time.Second); err != nil {
+				return err
+			}
+		}
 		err := g.measureHeavyUser(ctx, name, report.Phase{Name: name + report.AloneSuffix}, sessions[name])
 		g.endPhase(ctx)
 		if err := cmp.Or(err, g.deleteHeavyKeys(ctx)); err != nil {
