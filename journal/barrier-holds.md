@@ -41,3 +41,30 @@ a unique string, and refuses a short one. Its lookup is one request for each ran
 
 Requiring `ID` would break every existing program. A call without one is provisional instead: its round completes only
 after its broker answers a challenge. What remains is a connection that fails between that answer and the reply.
+
+## The rules in release 0.9.0
+
+An **arrival set** is the list of one broker's callers that wait at one round. The broker records it in the state machine, under an epoch number. Within an epoch an arrival set only
+grows. When a caller leaves, the broker sends the rest under a higher epoch, and the state machine ignores lower ones. The
+broker repeats its arrival set every 3 s and after an error, and an arrival set expires after 10 s of log time. Each hop concatenates
+its children's arrival sets and keeps nothing else, so an arrival set can take any path. An emptied arrival set stays for 30 minutes, or until
+its round's memory is needed.
+
+A broker sends the first arrival of a round at once, and spaces later calls by a quarter of the round's age, up to a few milliseconds, or 50 ms for a million ranks. A relay delays only barriers of more than 256 ranks.
+
+Each call has a random ticket, and the end of a round records the tickets that counted. A resumed call looks its own up in all
+later rounds, of which Bloom filters skip most. The ticket of a call with an ID is 64 bits of its hash.
+A Redis call without an ID cannot be resumed, so its arrival set is *provisional*: once every rank has arrived, the state machine
+empties such arrival sets, and completes the round when their brokers have sent them again. An election makes every arrival set provisional
+until its next renewal, because no withdrawal could be logged without a leader.
+
+A barrier's replies carry *barrier time*: log time, plus the leader's pauses, plus 10 s for each election. A broker copies the last one into each arrival set, as a lower bound on when it sent that.
+An arrival set whose time is 10 s old is provisional too. So the first round on a store that was idle for 10 s takes one more commit.
+
+### Fences
+
+A broker packs the transactions of one barrier and user into **merged commits**, which travel like any small commit, but are not hedged. The state machine applies each *part* at its own
+version, and records one manifest of their hashes. Its reply has the barrier's position, with which the broker adds the applied parts' ranks to its arrival set.
+If a round has ended since the version that a part's client knew, its call may be over, so that client must arrive itself.
+A part's retry is an ordinary commit through any broker, and finds the manifest in an index of the hashes, which each member derives. A part is looked up only if such a retry may have preceded it.
+A refused part is sent again alone, which yields its error. internal/model/wire/fence.go describes the client's side.

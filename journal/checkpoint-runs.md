@@ -77,3 +77,19 @@ One run of the same load for 150 s, with one member on an otherwise idle virtual
 | Nodes | 32.1 GiB after the load. With 10 s of history, 41 to 42 GiB both in and outside checkpoints: at most 1.31 trees. 44.9 GiB resident |
 | Checkpoint bytes | 3.9 GiB, or 0.9 for each byte of log. No range was due yet: the steady state is about 1.7, against 4 before (both calculated) |
 | Restart | 30.5 s: 1.7 to verify the log, 15.0 to load 29.2 GiB, and 13.8 to replay 1.3 GiB. The host may have cached the files. Changes of half the base would add about 5 s (calculated) |
+
+## Disk space in release 0.9.0
+
+| Use | Size |
+|---|---|
+| Current checkpoint | The data, and up to 1.25 times as much in changes: about 1.5 times the data under scattered writes |
+| Checkpoint being written | The changes, and the ranges that are rewritten: at most about the data |
+| Log after the checkpoint | A checkpoint starts at the largest of 64 MiB, half the data plus the last checkpoint's other state up to 1 GiB, and a quarter of the ranges to rewrite. Staggering between members adds up to half of that, and the log grows while the checkpoint is written |
+| Log before the checkpoint, for lagging members | Back to the previous checkpoint, but only as far as makes the whole log 2 GiB. What a peer lacks also stays while it is smaller than the checkpoint, and under 2 GiB if the peer is down |
+| Padding | The sizes of the log omit up to 256 MiB of it on each side of the checkpoint |
+| Dropped segments, kept for reuse | Up to 2 GiB |
+
+The keys are divided into *ranges* of up to 64 MiB or 1/128 of the data, whichever is more. A range's first run, the *base*, has all its entries.
+Each later checkpoint that finds the range changed adds a run with the changes, and lists the existing files again. Files that it no longer lists are deleted after the manifest is durable.
+It writes a new base instead once the changes reach 0.5 to 1.25 times the old one, the data has halved or outgrown two ranges, or more was deleted than the member could record.
+A restart merges the runs of several ranges at once, and compares the root hash with the header's.

@@ -65,3 +65,52 @@ A needless refusal remains for a busy store that 0.4.0 or 0.5.0 bootstrapped, or
   An old broker has the same rule, so its refusal is certain only in its parent's log.
 - A new leader whose log had an unapplied rise to 6 took the store for an old one, and raised it to 7 beside members of 0.8.0, which exited.
   It now decides only after it has applied an entry of its own term.
+
+## The protocols of revision 6
+
+Release 0.8.0 rejects any new field of a handshake, so the revision travels where it looks for none:
+
+| Protocol | The dialer's revision | A node that sends none |
+|---|---|---|
+| Store | The frame ID of `Hello`. `Welcome` has the result | `Hello` has a flag for each of the revisions 1 to 4. A broker needs all of them, and a client the first. A dialer without any gets only status and surveys |
+| Peer | A `FrameStatus` with ID 0, after the first ping | It answers that frame with its status, which has `supports_forced_upgrade` from release 0.8.0. Its other frames, except pings, wait until then |
+
+| Addition | Content |
+|---|---|
+| `Welcome`, to a broker of revision 6 | For a store with a generation: a 0 byte, the generation, and the members' names, separated by spaces. A relay sends no names |
+| A recovery message of `KindForce` | The end of the receiver's log in the answer that made it a founder, in place of the two epochs |
+| `Roster`, to a subscriber of revision 6 | The roster, after `Welcome` and after each change |
+| `Progress`, to a broker of revision 6 | No fields. Parts of a frame are arriving on a link without announcements |
+| `Unpin`, to a server of revision 6 | The version whose pin the connection releases. It has no reply |
+| `GrantUsers`, to a parent of revision 6 | The users whose grants a leaf receives, if it set bit 2 of the flags of `Hello`. It has no reply |
+| `Reserve`, from a broker to a parent of revision 6 | A timeout, a user, prefixes, a count of commits, the last round trip, and whether they are large and pass a follower. `ReserveReply` has a count, and a delay and an interval in nanoseconds |
+| `Pin`, to a server of revision 6 | Bit 1 of its last byte asks for a released pin |
+| `List`, to a server of revision 6 | An optional trailer: the end key, and a byte with bit 0 for reverse order and bit 1 for a count, whose `CountReply` has a version and the number of keys |
+| `Fetch`, to a server of revision 6 | A read-ahead of 1 asks for the located nodes alone. Older servers add the paths below them |
+| `UsageQuery`, `UsageReport`, `ListWaits`, between nodes of revision 6 | See internal/model/wire/usage.go |
+| `SurveyReport`, to a node of revision 6 | An optional trailer: the release of each result |
+| `FramePins`, from level 7 | A second list, of the released pins |
+| `Welcome`, to a client of revision 6 | Three 0 bytes, and the broker's random merger ID |
+| `Fence`, `FenceReply`, from a client that has a merger ID | A `Commit`, and the name, rank, size, ticket and a version that preceded the call. The reply has a code, a version, a log index, the round and an `ArriveReply`. In a `ReadIndex`, resumption kind 3 has a version in place of the round |
+| Ping and pong | The second field is 0, or has bit 63 set, bit 62 if the store is current on the sender, and the generation below. Without bit 63 it is ignored |
+| `FrameForwardFragment`, from level 7 | An offset, the batch's size, and the fields of `FrameForward` with a part of the batch. Only the last fragment is answered |
+| `FrameRateQuery`, `FrameRateReply`, from level 7 | The leader asks a successor for the bytes a second at which it reaches a majority |
+| `FramePackedAppend`, from level 7 | `FrameRaft` with an append of one packed entry. That is the entry's size, and then literals alternating with copies of earlier output. A literal is a count and bytes. A copy is four times its length plus its source: 0 or 1 for where the previous copy of that source was written, or 2 for a distance, which follows. All numbers are varints |
+| `FramePadding`, from level 7 | Ignored bytes, with which the successor measures that |
+
+The 0 byte is an empty list of replaced stores. Release 0.8.0 sends such lists, also in pings, which are read and dropped.
+
+### Peer connections
+
+`FrameRecoveries` carries the epoch of each member's latest recovery (`rejoin.RecoveryEpochs`): a varint length, and then pairs of 8-byte Raft ID and epoch.
+
+A member answers every ping, in order, so a dialer measures its link with a ping after each fragment. A member that receives other bytes, and no ping for 0.5 s,
+sends `FrameProgress` with that connection's channel on its control link.
+
+A dialer without a recent ping from the acceptor appends a true byte to its hello. If the acceptor has a working link to that member,
+and a connection from it on that channel, it keeps that connection, and ends the new one with `FrameDuplicate`: its store ID and its `RecoveryEpochs`.
+
+An answer to a recovery poll carries the recovery state of the sender's identity, and says in place of the poll's reserved epoch whether its sender has recovered.
+Pings and pongs carry the sender's store ID, generation, recovery epoch, newest member list without its denials, and applied index.
+From level 7, the leader follows a successful reply of the administrator protocol with a frame `S` that has the roster's first three fields. A client that is behind then sends the request `roster`.
+The rise from a level below 6 must be a log entry, because members stop at different indexes.

@@ -99,3 +99,69 @@ They are back as 0.3.0 had them. A relay again leaves a follower that reports 40
 - A hedged commit that a relay accepts is still replicated twice. Dropping it at the leader needs a table of IDs that all serving loops share, on the path of every commit.
   [slow-leader.md](slow-leader.md#the-onset-at-peak) has the cheaper fix for the case that mattered.
 - A parent that stays up to about 5 ms slower than its alternatives keeps its children.
+
+## The rules in release 0.9.0
+
+A node compares the machine that it uses with the alternatives. In each **round**, it sends one probe to all of them at once. An alternative's **gain** is the
+latency that it would have saved, beyond the threshold for *slow* and another 2 ms, summed over consecutive rounds. The node moves once a gain reaches 200 ms,
+so a large difference moves traffic soon, and a small one never does. A broker raises the 2 ms to at most 6 ms with the alternative's jitter. If all machines slow down, or the probing node itself does, no alternative has a gain.
+
+| Who probes | Whom | Result |
+|---|---|---|
+| A leaf | Its relay and two others | It moves to the most preferred relay that is faster |
+| A member's child | Every follower. The probe asks for the newest version, so it also measures lag | It moves to another follower |
+| A follower | The leader and the other voters | It complains, if the leader was also late in 12 more of 32 rounds. If the others are no majority, the leader hands over to the voter that most complaints name, of those that keep pace with the majority |
+
+- A busy broker keeps a **standby link** to each node that it compares, its parent included. That link carries no announcements, and closes after 30 s without requests.
+- Rounds are rare until an alternative has a gain, and then run up to 50 times a second. A move or a handover starts after 0.3 to 2 s.
+- A broker leaves a few rounds after it has decided to, so that its siblings decide before the parent is relieved.
+- A machine that retransmits 1% of its packets fails all probes, because packet loss delays too few probes to show in their latency.
+- So does a relay whose link to its own parent has a latency of 500 ms. Its leaves move to a relay that stays below half of that for 2 s.
+  If none does, they double the threshold until their own relay passes, so equally slow relays keep their leaves.
+- A leaf also starts a round when its relay has answered no request for 500 ms, not counting watches and other waits.
+- A reply that is incomplete for 625 ms starts rounds. After 2 s the parent loses them, if another request is open. A move sends the reply's request again,
+  so the rest of the reply must need longer than it has taken: eight times longer without another open request, and again for each recent move.
+- A node that is slow only under load looks fast without it. So a broker avoids the parents that it left last. It returns to its preferred follower after 20 to 60 s, and to
+  its relay after 5 to 15 minutes. A new leader stays for 5 s. These delays grow if the move repeats.
+- A leader also stays while a burst of load or a catch-up explains its latency. On a slow link, measured rates decide.
+- A leader that hands over tells the relays, which queue their commits until it has a successor.
+
+### Hedges
+
+A **hedge** is a second copy of a late request, sent to another parent. Hedges cover short stalls, and the time until a broker moves.
+
+- If a fetch is slow compared with the median, a broker repeats it on its best standby link. A leaf also repeats a commit.
+  A relay repeats a fetch for a newer version at the leader.
+- A relay refuses hedged commits while its own commits are late, since the leader is then the cause.
+- Hedges have a budget of 4% of the requests. The more of it is used, the longer a broker waits before it hedges.
+- A hedged read fills no cache, and its reply counts only if the standby still has the keys' grants.
+- A hedged commit is deduplicated by its ID, and is reported as "not applied" only if both relays refused it. The first relay's refusal waits up to 0.5 s for the other's result.
+- Reads of more than 64 keys, fetches of tree nodes and the fetches of a burst are not hedged.
+
+### Failed parents
+
+A broker dials another parent when its own is not the preferred one, or has one of these faults. It switches only if the other is better.
+
+| Fault | Condition |
+|---|---|
+| Silent | No byte has arrived for 625 ms. The bytes of an incomplete reply count |
+| Stalled | Heartbeats arrive, but a probe on the link has had no reply for 2 s |
+| No majority | It reports a quorum age above 1.5 s. A parent that has a majority replaces it only if its age is 750 ms lower |
+| No second connection | The dial of the link for listings and large values, or of that for large commits, has failed |
+
+A second dial starts if the first has no answer in 100 ms. A dial times out after 1 to 5 s, but one that timed out stays open for 5 s, in case all handshakes are slow.
+A broker moves to a store that has no record of replacing its own only after a majority of that store has answered a request through the new parent.
+
+Open fetches continue on the new parent if a read still waits for them. Other requests get an error, and the client retries them.
+A relay below the members reads from a follower, and leaves one that becomes the leader.
+It also leaves a follower that reports 400 ms of lag, or is silent for 150 ms while another answers probes.
+
+A parent reads requests in order, so a reply confirms that all earlier requests have arrived. If a request is unconfirmed for 500 ms, the broker sends a probe on
+the same link. The parent answers that from its own state, so a slow store delays no probe. The link's *latency* is that of its last probe.
+A relay also sends probes while leaves probe it, unless its replies are timely and no leaf is comparing latencies.
+Each 64 KiB of replies restarts the wait, and each 128 KiB of unconfirmed requests adds 1 s. Behind a request above 2 KiB, for which the parent may wait
+for memory, a stall takes 15 s. A stalled link to the leader or for large transfers is closed, and dialed again. The parent's reports that parts of a large commit are arriving restart that link's wait.
+
+While no parent has a majority, a broker keeps its parent and its cache, and eventual reads continue. It moves only once the parent's version has been constant
+for 1.5 s: from a member to a newer member, or from a parent that is behind the broker to one that has the broker's version.
+If the branch's member is still behind, the broker serves misses and listings from that member's snapshot, provided that it is fresh enough for them.

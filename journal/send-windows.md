@@ -42,3 +42,15 @@ These windows could not grow while something else kept the latency high. [leader
 
 The first version queued a commit whose body still aliased the connection's read buffer, so a relay forwarded other bytes. The unit tests counted commits and did not read them, and
 the simulation never filled a window. The `lag` benchmark failed within minutes. The simulation now draws windows as small as 1.
+
+## The rules in release 0.9.0
+
+One job's burst waits in the brokers, where other jobs' requests can pass it. Every broker keeps a **send window** for fetches, and a member's child one for commits. A window grows while it is used and latency stays within a few milliseconds of the usual one, or
+while it carries less than twice the usual rate, which omits the times of a long queue. A latency that persists at the least limit, such as jitter, becomes the usual one, and a backlog that keeps growing may add more. Requests beyond it wait in a **fair queue**, which shares cost equally among users, and then among the
+directories at each level of their keys. A request whose caller has given up is dropped there. During an election a relay queues commits, for at most 1 s.
+Under overload, a commit window shrinks above 200 ms of delay, and a commit that has queued for 1.5 s is refused. So the leader's backlog stays short, and its commits have callers.
+While members refuse all commits, their children repeat that error, and forward only probes.
+Merged commits have a window of their own, and are answered only once their tree is built. Together these windows hold about 15 ms of the members' work, and up to four times that as a queue lasts. Where that is less than one commit for each relay, a relay pauses between them.
+The Go client has such a queue for its own concurrent calls, so that they do not fill the broker's memory.
+
+Relays also share the leader's packet rate: together they write to it at most 10,000 times a second. A write never waits longer than 8 round trips, so this vanishes on a fast network.

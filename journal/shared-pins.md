@@ -29,3 +29,12 @@ Only the last was built, and none was timed.
 
 Pins are in memory, so a handle ends once all members have restarted. Each member now pays the memory of all pins, within its unchanged limit.
 A member of release 0.3.0 gets no reports.
+
+## The rules in release 0.9.0
+
+Members report their pins to each other, and adopt them. One that lacks a pinned snapshot, as after a restart,
+forwards its brokers' requests for it to a peer. For 15 s after a broker has renewed a pin, an expiry that another parent reports is retryable.
+So is a member's refusal of a pin during the first 15 s of a peer's silence, unless that peer has closed its connection.
+Each server counts the connections that hold a pin, and releases it upstream when the last has sent `Unpin`. A closed connection holds its pins until they expire.
+A *released* pin lasts until its expiry, space permitting: it counts against no share, and displaces only released pins of the user who has the most. An exact read without a handle takes one.
+So does a single read of a recent version, as for the reply to a contended Redis write, but the members do not share that *transient* pin.
