@@ -86,7 +86,7 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.Uint64Var(&c.Seed, "seed", 1, "seed of the values and the request schedule")
 	flags.IntVar(&c.KeyCount, "keys", 0, "keys to load (default: the scale's)")
 	flags.DurationVar(&c.duration, "duration", 0, "measured time, or that of each of --phases (default: the workload's or the scale's)")
-	flags.StringSliceVar(&c.phases, "phases", nil, "slowdowns of degraded, activities of noisy or operations of scheduler, by name or by one word of it, such as leader_delay,relay,cpu (default: all)")
+	flags.StringSliceVar(&c.phases, "phases", nil, "parts of degraded, noisy, scheduler or start-faults, by name or by one word of it, such as leader_delay,relay,cpu (default: all)")
 	flags.DurationVar(&c.warmup, "warmup", 0, "unmeasured time before it (default: the scale's)")
 	flags.DurationVar(&c.timeout, "timeout", 10*time.Second, "time after which a request fails")
 	flags.DurationVar(&c.deadline, "deadline", 0, "time after which the whole run writes all stacks and fails (default: 20m, plus a multiple of --duration)")
