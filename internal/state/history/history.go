@@ -51,10 +51,7 @@ type History struct {
 	store       kv.StoreID
 	window      []windowEntry
 	windowBytes uint64
-	// grownBytes bounds what the window earns by its versions, and never falls. growthTime is that of the last growWindow.
-	grownBytes uint64
-	growthTime time.Duration
-	pins       pinSet
+	pins        pinSet
 	// uncheckedBytes is what updates and new pins have added since the pins were last compared with their limits.
 	uncheckedBytes uint64
 	// maxPinnedTreeBytes is the size of the largest pinned tree at that comparison.
@@ -149,7 +146,6 @@ func (h *History) evictOldestSnapshot(now time.Duration) {
 
 // evictSnapshots visits the pins only if they may have passed their limit in bytes, so that their number adds little to an update.
 func (h *History) evictSnapshots(now time.Duration) {
-	h.growWindow(now)
 	for len(h.window) > 1 && (h.windowBytes > h.computeLimits().WindowBytes || now-h.window[0].supersededAt >= h.limits.Window) {
 		h.evictOldestSnapshot(now)
 	}

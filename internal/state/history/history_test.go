@@ -280,8 +280,7 @@ func TestDefaultLimitsFollowTheMemory(t *testing.T) {
 	history.SetMemory(Memory{LimitBytes: 128 << 30, NodeBytes: 512 << 20})
 	statetest.RequireEqual(t, "limits", history.computeLimits(), Limits{10 * time.Second, 256 << 20, 1 << 30, 16384})
 	history.Add(&Update{Version: 1 << 20, Tree: d.published}, 0)
-	history.grownBytes = 1 << 40
-	statetest.RequireEqual(t, "window limit at a lasting high rate", history.computeLimits().WindowBytes, 8<<30)
+	statetest.RequireEqual(t, "window limit at a high rate", history.computeLimits().WindowBytes, 8<<30)
 	history.SetMemory(Memory{LimitBytes: 1 << 30, NodeBytes: 512 << 20})
 	statetest.RequireEqual(t, "limits", history.computeLimits(), Limits{10 * time.Second, 64 << 20, 448<<20 - windowEntryBytes*7/8, 4096})
 }

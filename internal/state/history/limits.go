@@ -15,9 +15,6 @@ const (
 	// So it grows with the rate of small commits, but a bulk load does not fill the member's memory with it.
 	baseWindowBytes       = 256 << 20
 	windowBytesPerVersion = 16 << 10
-	// That part first grows by at most windowGrowthBytesPerSecond. On a virtual machine, the first use of
-	// a page can be so slow that a faster growth stalls the builds. See journal/commit-path-figures.md.
-	windowGrowthBytesPerSecond = 128 << 20
 	// basePinBytes is what pins may retain besides pinnedTreeCount copies of the store. A deletion does not
 	// lower that bound while an earlier version is pinned, because it would evict the pins that it has just charged.
 	basePinBytes    = 1 << 30
@@ -50,25 +47,13 @@ type Memory struct {
 // defaultMemory is for a process that does not know its limit.
 var defaultMemory = Memory{LimitBytes: 4 << 30, NodeBytes: 1 << 62}
 
-func (h *History) measureEarnedBytes() uint64 {
-	return (h.window[len(h.window)-1].version - h.window[0].version) * windowBytesPerVersion
-}
-
-// growWindow raises grownBytes for the time since its last call, if that bounds a full window.
-func (h *History) growWindow(now time.Duration) {
-	if h.grownBytes < h.measureEarnedBytes() && h.windowBytes > h.computeLimits().WindowBytes {
-		h.grownBytes += uint64(min(max(now-h.growthTime, 0), time.Second).Seconds() * windowGrowthBytesPerSecond)
-	}
-	h.growthTime = max(h.growthTime, now)
-}
-
 // computeLimits returns h.limits with its defaults. The window must not be empty.
 //
 // No memory is reserved for pins. They use what the newest tree and the window leave of NodeBytes, less a margin for garbage.
 func (h *History) computeLimits() Limits {
 	newest := &h.window[len(h.window)-1]
 	treeBytes, memory := newest.tree.Size().Footprint, h.memory
-	neededBytes := baseWindowBytes + treeBytes/16 + min(h.measureEarnedBytes(), h.grownBytes)
+	neededBytes := baseWindowBytes + treeBytes/16 + (newest.version-h.window[0].version)*windowBytesPerVersion
 	freeBytes := memory.NodeBytes - min(treeBytes+h.windowBytes, memory.NodeBytes)
 	return Limits{
 		Window:      h.limits.Window,
