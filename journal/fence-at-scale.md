@@ -84,6 +84,29 @@ Where the link is the limit, that gains nothing and costs the other jobs: 500,00
 A goroutine for each rank cost more CPU than the store: 51 of the 118 core-seconds of 1M ranks. Ranks that share connections now use a pipeline, as the other jobs did. That is no gain of the store.
 At `dense`, the rank processes fell from 3.5 to 1.9 cores, and the same nodes' exchange from 2.61, 2.36 and 3.30 s to 2.10, 2.03 and 2.56.
 
+## Result
+
+32 virtual EPYC cores, three alternating runs under the pipelined generator, with the commands of [the earlier figures](job-start-figures.md). "Before" has the nodes of "server: keep a delayed fence out of a later round".
+"After" has all changes up to "event: share light batches only on a relay", those of the reads too. No call failed, and no answer was wrong.
+
+| | Before | After | Goal |
+|---|---|---|---|
+| 200,000 ranks with fences at `dense`: completed, s | 1.91, 0.91, 1.01 | 0.96, 1.24, 1.06 | |
+| Read, s | 3.88, 2.27, 2.38 | 2.22, 2.75, 2.51 | 1 |
+| Other jobs' handoff p99, ms | 360, 70, 57 | 51, 60, 58 | 50 |
+| With puts: read, s | 2.81, 2.86, 3.23 | 3.06, 3.45, 2.77 | 2.5 |
+| p99, ms | 40, 44, 65 | 42, 61, 49 | 50 |
+| 1M ranks on 64 brokers, light: completed, s | 5.86, 3.31, 3.12 | 3.56, 3.80, 3.38 | |
+| Read, s | 10.6, 7.7, 7.5 | 7.6, 8.2, 7.4 | 5 |
+| p99, ms | 586, 206, 161 | 134, 131, 127 | 50 |
+| 200,000 ranks on 144 brokers, light: read, s | 2.57, 2.92, 2.69 | 2.49, 2.59, 2.50 | |
+| p99, ms | 483, 455, 455 | 95, 77, 90 | 50 |
+| 1M ranks on 16 brokers at full rates: completed; read, s | Not run | 10.0, 9.0, 5.7; 21.9, 18.3, 12.9 | |
+| `ensemble` with fences: start p99, ms | 33, 36, 35 | 37, 38, 34 | 50 |
+
+**The times are missed, and are no better than before.** What improved is the other jobs' tail, and the runs in which the window ran away are gone. The first half is within 1.5 to 2 times of its roofline, which alone takes half of each goal.
+In the simulation, 1M ranks on 11,880 leaves at 10 Gbit/s take 1.5 s before and after, and the handoff p99 fell from 55 to 41 ms.
+
 ## Wrong guesses, and what was not built
 
 - **That relays made the exchange slow with 144 brokers.** The round ended as early as without them. The other jobs' p99 of 400 ms came from the reads.
