@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"holloway.example/rootcast/internal/node/config"
 )
 
 // requireArguments accepts minimum to maximum positional arguments, and shows the usage line otherwise.
@@ -63,6 +67,22 @@ func newDecimalFlag[Integer int | int64](target *Integer, defaultValue Integer) 
 	*target = defaultValue
 	return decimalFlag[Integer]{target}
 }
+
+// sizeFlag is a number of bytes with an optional unit. Zero selects the default.
+type sizeFlag struct{ target *int }
+
+func (f sizeFlag) Set(text string) error {
+	size, err := config.ParseQuota(text)
+	if err != nil && text != "0" || size > math.MaxInt {
+		return errors.New("expected a size such as 64MiB")
+	}
+	*f.target = int(size)
+	return nil
+}
+
+func (f sizeFlag) String() string { return strconv.Itoa(*f.target) }
+
+func (sizeFlag) Type() string { return "size" }
 
 func validateTimeout(timeout time.Duration) error {
 	if timeout <= 0 {

@@ -27,3 +27,18 @@ func TestZeroPaddedFlagsAreDecimal(t *testing.T) {
 		}
 	}
 }
+
+func TestCacheBytesTakesASize(t *testing.T) {
+	command, _, _ := newRootCommand().Find([]string{"broker"})
+	flag := command.Flag("cache-bytes").Value
+	for text, expected := range map[string]string{"2MiB": "2097152", "065536": "65536", "0": "0"} {
+		if err := flag.Set(text); err != nil || flag.String() != expected {
+			t.Errorf("%q gave %s and error %v, expected %s", text, flag, err, expected)
+		}
+	}
+	for _, text := range []string{"", "-1", "1,5MiB", "15EiB", "large"} {
+		if flag.Set(text) == nil {
+			t.Errorf("%q gave %s, expected an error", text, flag)
+		}
+	}
+}

@@ -119,7 +119,7 @@ func addTuningFlags(command *cobra.Command, config *broker.Config) {
 	flags := command.Flags()
 	config.Server.ReadPath = server.ReadPathEntries
 	flags.Var(&config.Server.ReadPath, "read-path", "`PATH` of point reads: entries (a cache), tree (verified by hash) or audit (both, compared)")
-	flags.Var(newDecimalFlag(&config.CacheBytes, 0), "cache-bytes", "`SIZE` of the caches (default up to 76 MiB, as other uses of memory allow, or 256 MiB for a relay)")
+	flags.Var(sizeFlag{&config.CacheBytes}, "cache-bytes", "`SIZE` of the caches, such as 64MiB (default up to 76 MiB, as other uses of memory allow, or 256 MiB for a relay)")
 	flags.BoolVar(&config.FilterAnnouncements, "filter-announcements", true, "below a relay, receive the fingerprints only of keys that this broker has read")
 }
 
