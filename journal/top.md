@@ -18,7 +18,9 @@ Usage by user existed only in each broker's metrics, and usage by prefix nowhere
 A summary keeps its 256 largest rows, and adds the largest dropped count to an error bound. Misra-Gries has a better worst case, but subtracts from the rows that it keeps,
 which has no meaning for the other three columns. In `TestMergedCountsAreWithinMaxError`, the bound stays below 1% of the total for uniform, Zipf and distinct names.
 
-A broker that changes its parent during the window loses its report, and is listed as unanswered.
+At first, a broker that changed its parent during the window lost its report. Of 12,100 brokers on noisy hosts, about 280 were unanswered, and their logs show 200 to 300 moves a second
+under load and after their start. Such a broker now reports to its new parent, as not final. Each node therefore keeps a query for 2 s after its final report. The former parent never gets a final
+report, so the command runs until its timeout. A move while the query or the report is in flight still loses it.
 
 ## The cost on a leaf
 

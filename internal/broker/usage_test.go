@@ -107,6 +107,20 @@ func TestBrokerWithTwoParentsIsMeasuredOnce(t *testing.T) {
 	}
 }
 
+func TestBrokerThatChangesItsParentDuringTheWindowIsMeasured(t *testing.T) {
+	w := newTestWorld(t)
+	processes := w.startUsageTree()
+	w.startBrokerInProcess(w.NewProcess(event.Peer{Role: event.RoleBroker, Name: "mover"}), broker.Config{Parents: listEndpoints("leaf2", "other")})
+	mover := w.connect("mover")
+	result := w.measureUsage(usage.Query{Depth: 1}, func() {
+		mover.sendRead(atLeast(0), "a/key")
+		processes["leaf2"].SetPaused(true)
+	})
+	if describeRows(result.Keys) != "a/=1@mover/1" || fmt.Sprint(result.AnsweredBrokers) != "[leaf1 middle mover other top]" {
+		t.Errorf("the result is %+v, expected all brokers but leaf2", result)
+	}
+}
+
 func TestClientCannotQueryUsage(t *testing.T) {
 	w := newTestWorld(t)
 	w.startUsageTree()

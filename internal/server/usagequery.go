@@ -27,14 +27,19 @@ type usageQueryTable struct {
 	queries     map[uint64]*usageQuery // by frame ID
 }
 
-// usageQuery is a query whose final report has not been sent.
+// usageQuery lasts until its timer ends. A report that is not final can follow the final one: that of a child which another parent queried.
 type usageQuery struct {
 	merger *usage.Merger
 	send   func(*wire.UsageReport)
 	timer  event.Timer
 	// pendingCount counts the children and the meter that have not finished.
-	pendingCount int
-	isForwarding bool
+	pendingCount            int
+	isForwarding, hasWindow bool
+}
+
+func (q *usageQuery) startForwarding() {
+	q.isForwarding = true
+	q.timer.Reset(forwardDuration)
 }
 
 // startQuery passes one or more reports to send, which may retain them. servesClients is set for the server that has a broker's clients.
@@ -43,15 +48,14 @@ func (t *usageQueryTable) startQuery(id uint64, message *wire.UsageQuery, serves
 		send(&wire.UsageReport{Report: usage.Report{HasGaps: !isRepeated}, IsFinal: true})
 		return
 	}
-	query := &usageQuery{merger: usage.NewMerger(message.Order), send: send, pendingCount: 1}
+	query := &usageQuery{merger: usage.NewMerger(message.Order), send: send, pendingCount: 1, hasWindow: message.Window != 0}
 	t.queries[id] = query
 	query.timer = t.loop.NewTimer(func() {
 		if query.isForwarding {
 			delete(t.queries, id)
 			return
 		}
-		query.isForwarding = true
-		query.timer.Reset(forwardDuration)
+		query.startForwarding()
 		send(&wire.UsageReport{Report: query.merger.TakeReport()})
 	})
 	query.timer.Reset(message.Window + mergeDelay)
@@ -95,12 +99,15 @@ func (t *usageQueryTable) addReport(id uint64, report *wire.UsageReport) {
 	if query.merger.Add(&report.Report); report.IsFinal {
 		query.pendingCount--
 	}
-	if query.pendingCount == 0 {
+	isFinal := report.IsFinal && query.pendingCount == 0
+	if isFinal && query.hasWindow {
+		query.startForwarding()
+	} else if isFinal {
 		query.timer.Stop()
 		delete(t.queries, id)
 	}
-	if query.pendingCount == 0 || query.isForwarding {
-		query.send(&wire.UsageReport{Report: query.merger.TakeReport(), IsFinal: query.pendingCount == 0})
+	if isFinal || query.isForwarding {
+		query.send(&wire.UsageReport{Report: query.merger.TakeReport(), IsFinal: isFinal})
 	}
 }
 
@@ -137,7 +144,7 @@ func (s *Server) handleUsageQuery(c *connection, id uint64, body []byte) error {
 				if report.IsFinal {
 					pendingCount--
 				}
-				report.IsFinal = pendingCount == 0
+				report.IsFinal = report.IsFinal && pendingCount == 0
 				c.sendReport(id, report)
 			})
 		})

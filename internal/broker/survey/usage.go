@@ -28,7 +28,7 @@ type usageCollection struct {
 	conns        []event.Conn
 	timer        event.Timer
 	done         func(*UsageResult)
-	// openCount counts the connections from which a report can still arrive, and finalCount those whose final one has.
+	// openCount counts the members that have not finished, and finalCount those whose final report has arrived.
 	openCount, finalCount int
 }
 
@@ -57,6 +57,8 @@ type usageHandler struct {
 	collection *usageCollection
 	memberName string
 	conn       event.Conn
+	// isFinished is set by the final report or by a failure. After the former, brokers that have changed parents can still report.
+	isFinished bool
 }
 
 func (h *usageHandler) HandleFrame(frame []byte) {
@@ -78,7 +80,7 @@ func (h *usageHandler) HandleFrame(frame []byte) {
 		delete(c.memberErrors, h.memberName)
 		if report.IsFinal {
 			c.finalCount++
-			h.HandleClose(nil)
+			h.finishMember()
 		}
 	case messageType == wire.TypeError && codec.Parse(body, &refusal) == nil:
 		h.HandleClose(&refusal.Cause)
@@ -91,7 +93,14 @@ func (h *usageHandler) HandleClose(err error) {
 	if c.memberErrors[h.memberName] != nil {
 		c.memberErrors[h.memberName] = err
 	}
-	if c.openCount--; c.openCount == 0 {
-		c.finish()
+	h.finishMember()
+}
+
+func (h *usageHandler) finishMember() {
+	if c := h.collection; !h.isFinished {
+		h.isFinished = true
+		if c.openCount--; c.openCount == 0 {
+			c.finish()
+		}
 	}
 }

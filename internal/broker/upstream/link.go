@@ -44,6 +44,7 @@ type pendingCall struct {
 
 // linkObserver receives the events of links other than replies.
 type linkObserver interface {
+	Parent() *Link
 	handleWelcome(l *Link, welcome *wire.Welcome)
 	handleAnnounce(l *Link, announce *wire.Announce, hasLeaderChanged bool)
 	handleRoster(l *Link, roster *wire.Roster)
@@ -259,11 +260,7 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 	case messageType == wire.TypeSurveyQuery, messageType == wire.TypeUsageQuery:
 		// A server that has no root queries its subscribers too, although it is not their parent.
 		if l.kind == parentLink {
-			return l.answerQuery(messageType, id, body, l.revision, func(report wire.Message) {
-				if l.conn.QueuedBytes() <= server.MaxSurveyBacklogBytes {
-					l.send(id, report)
-				}
-			})
+			return l.answerQuery(messageType, id, body, l.revision, func(report wire.Message) { l.sendReport(id, report) })
 		}
 	case messageType == wire.TypeProgress:
 		// The other links carry small requests, so their latency counts.
@@ -304,6 +301,18 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 		pending.handle(messageType, body, cause)
 	}
 	return nil
+}
+
+// sendReport answers the query with id. If l has closed, the present parent gets a usage report, since the whole tree runs that query.
+func (l *Link) sendReport(id uint64, report wire.Message) {
+	target, parent := l, l.observer.Parent()
+	if usageReport, isUsage := report.(*wire.UsageReport); isUsage && l.isClosed && parent.GetRevision() >= wire.RevisionCapacity {
+		// That parent counts only the final reports of the children that it has queried.
+		target, usageReport.IsFinal = parent, false
+	}
+	if target.conn.QueuedBytes() <= server.MaxSurveyBacklogBytes {
+		target.send(id, report)
+	}
 }
 
 // logRefusal reports a parent of an old release also while the broker has another parent, and during a long outage.
