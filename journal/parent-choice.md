@@ -93,8 +93,20 @@ Wrong guess: that the first relay to leave strands the others, as it does below 
 The first design judged lag only by probes, and hedged only on standby links, so a relay without traffic tolerated 1.5 s of lag and 625 ms of silence. Four fault tests were changed to fit.
 They are back as 0.3.0 had them. A relay again leaves a follower that reports 400 ms of lag, and hedges token reads at the leader, now within the budget.
 
+## Leaves that moved to the members
+
+Under overload, the members of 12,100 brokers had up to 850 children in place of 30. The leaves' logs give two reasons, and neither is `slow`, which never compares a relay with a member.
+
+| Reason | Moves to a member in 10 s, at most | Cause | Change |
+|---|---|---|---|
+| `no_quorum` | 3,968 | A leaf that dialed a member heard of the majority before its relay did | The relay gets 1.5 s from then. In `TestLeavesKeepTheirRelaysThroughAnOutage`, 24 of 24 leaves moved before, and none does now |
+| `silent` | 842 | A pass began after the current parent, so a leaf on its third relay dialed the members first, and so did one on a member | A pass takes the relays first |
+
+The price is that a leaf whose relays are all cut off from the majority reaches it 1.5 s and up to one pass later. Neither change was run on many machines.
+
 ## Open
 
+- While no relay has a majority, each leaf still dials every member in each pass, about once a second. Those handshakes were not measured.
 - A leaf's probe does not see its relay's own path to the leader, nor the relay's fetch queue.
 - A hedged commit that a relay accepts is still replicated twice. Dropping it at the leader needs a table of IDs that all serving loops share, on the path of every commit.
   [slow-leader.md](slow-leader.md#the-onset-at-peak) has the cheaper fix for the case that mattered.

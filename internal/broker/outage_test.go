@@ -155,3 +155,31 @@ func TestOlderSnapshotRevealsNothingBeforeAGrant(t *testing.T) {
 		t.Errorf("a read without keys returned version %d, expected the grant's start 2", version)
 	}
 }
+
+func TestLeafTriesEveryRelayBeforeAMember(t *testing.T) {
+	w := newTestWorld(t)
+	w.startMember("member", 1)
+	last := w.startMember("last", 1)
+	leaf := w.startBroker("leaf", buildLeafConfig("first", "last"), "member")
+	w.expectParentState(leaf, "last", 1)
+	w.startMember("first", 1)
+	last.process.SetPaused(true)
+	w.Run(time.Second)
+	w.expectParentState(leaf, "first", 2)
+}
+
+func TestLeafGivesItsRelayTimeToFindAMajority(t *testing.T) {
+	w := newTestWorld(t)
+	w.startMember("member", 1)
+	relay := w.startMember("relay", 1)
+	leaf := w.startBroker("leaf", buildLeafConfig("relay"), "member")
+	isOnMember := func() bool { return leaf.GetStats().ParentName == "member" }
+	for _, quorumAge := range []time.Duration{time.Minute, 0, time.Minute, 0, time.Minute, 0} {
+		if relay.quorumAge = quorumAge; w.RunUntil(time.Second, isOnMember) {
+			t.Fatal("the leaf left a relay that had lacked a majority for at most 1s")
+		}
+	}
+	if relay.quorumAge = time.Minute; !w.RunUntil(3*time.Second, isOnMember) {
+		t.Error("the leaf kept a relay that had lacked a majority for 3s")
+	}
+}

@@ -60,6 +60,7 @@ func (u *Upstream) updateLinks() {
 	delay := suspectSilence
 	health := u.parent.getHealth()
 	if health <= lagging {
+		u.relayDeadline = 0
 		if u.parent.leaderName != "" && u.parent.leaderName != u.lastLeaderName {
 			u.observeNewLeader()
 		}
@@ -91,14 +92,28 @@ func (u *Upstream) updateLinks() {
 	u.timer.Reset(delay)
 }
 
-// dialNextParent continues the pass over the parents. An unhealthy parent is tried last, in case only its connection is at fault.
-func (u *Upstream) dialNextParent(health linkHealth) (updateDelay time.Duration) {
-	index := u.dialCount
+// listDialOrder returns the parents' indexes for one pass: the relays and then the members, each from the current
+// parent's successor on. An unhealthy parent is last, in case only its connection is at fault.
+func (u *Upstream) listDialOrder() []int {
+	var relays, members, current []int
+	parents, firstIndex := u.config.Parents, 0
 	if u.parent != nil {
-		index += u.parent.parentIndex + 1
+		current, firstIndex = []int{u.parent.parentIndex}, u.parent.parentIndex+1
 	}
+	for offset := range len(parents) - len(current) {
+		if index := (firstIndex + offset) % len(parents); parents[index].IsRelay {
+			relays = append(relays, index)
+		} else {
+			members = append(members, index)
+		}
+	}
+	return slices.Concat(relays, members, current)
+}
+
+// dialNextParent continues the pass over the parents.
+func (u *Upstream) dialNextParent(health linkHealth) (updateDelay time.Duration) {
 	parentCount := len(u.config.Parents)
-	index %= parentCount
+	index := u.listDialOrder()[u.dialCount%parentCount]
 	isFirstPass, isLeader := u.getPass() == 1, u.config.Role == role.TopRelay && u.config.Parents[index].Name == u.lastLeaderName
 	isSkipped := u.skipsParent(index)
 	u.dialCount++
@@ -271,7 +286,7 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		for _, replaced := range append([]*Link{u.parent, u.rootless, u.overdueCandidate}, u.candidates...) {
 			replaced.close(errReplaced)
 		}
-		u.parent, u.leader, u.rebalanceCount = l, leader, 0
+		u.parent, u.leader, u.rebalanceCount, u.relayDeadline = l, leader, 0, 0
 		u.recordQuorumTime()
 		u.standbys.clearGains()
 		u.scheduleRebalance()
@@ -340,7 +355,7 @@ func (u *Upstream) isBetterParent(candidate *Link, welcome *wire.Welcome) bool {
 		return u.hasBetterVersion(candidate)
 	case currentHealth == withoutQuorum:
 		// The margin keeps a broker from moving between parents that lost the majority together.
-		return health < currentHealth && candidate.quorumAge < u.parent.quorumAge-MaxQuorumAge/2
+		return health < currentHealth && candidate.quorumAge < u.parent.quorumAge-MaxQuorumAge/2 && !u.waitsForRelay(candidate)
 	case candidate == u.faster:
 		return health <= currentHealth
 	case currentHealth <= lagging && welcome.Head.Root.Version < candidate.dialVersion:
@@ -354,6 +369,16 @@ func (u *Upstream) isBetterParent(candidate *Link, welcome *wire.Welcome) bool {
 	default:
 		return health < currentHealth
 	}
+}
+
+// waitsForRelay takes a candidate that has the majority which the parent lacks. A relay looks for such a member too, and gets
+// MaxQuorumAge from the first call to find it. Otherwise the end of each outage would move the leaves to the members.
+func (u *Upstream) waitsForRelay(candidate *Link) bool {
+	if !u.parent.IsToRelay() || candidate.IsToRelay() {
+		return false
+	}
+	u.relayDeadline = cmp.Or(u.relayDeadline, u.loop.Now()+MaxQuorumAge)
+	return u.loop.Now() < u.relayDeadline
 }
 
 // hasBetterVersion compares candidate with the parent, while neither has a majority. A parent that is behind this broker answers no

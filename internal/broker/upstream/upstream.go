@@ -141,6 +141,8 @@ type Upstream struct {
 	rebalanceCount int
 	// returnBackoff delays them after a move to a faster parent.
 	returnBackoff flow.Backoff
+	// relayDeadline, unless zero, ends waitsForRelay.
+	relayDeadline time.Duration
 	// quorumTime is the branch's last known contact with a majority.
 	quorumTime time.Duration
 	// lastLeaderName is the last leader that a parent named, and formerLeaderName the one before.

@@ -3,6 +3,7 @@
 package loadsim
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -54,5 +55,32 @@ func TestBacklogOfAnOutageDrainsAtCapacity(t *testing.T) {
 	r.measureCommitRate(2 * time.Second)
 	if rate := r.measureCommitRate(4 * time.Second); rate < minUtilization*capacity {
 		t.Errorf("%.0f commits a second succeeded, expected at least %g of %.0f", rate, minUtilization, capacity)
+	}
+}
+
+// countLeavesOfMembers runs the cluster, and returns the number of leaves that had a member as their parent meanwhile.
+func (r *run) countLeavesOfMembers(duration time.Duration) int {
+	leaves := map[*Node]bool{}
+	for endTime := r.Now() + duration; r.Now() < endTime; r.Run(20 * time.Millisecond) {
+		for _, leaf := range r.Leaves {
+			if strings.HasPrefix(leaf.Broker.GetStats().ParentName, "member") {
+				leaves[leaf] = true
+			}
+		}
+	}
+	return len(leaves)
+}
+
+// Relays hear of the majority later than a leaf that dials a member does.
+func TestLeavesKeepTheirRelaysThroughAnOutage(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	r.pauseNodes(3*time.Second, r.ListFollowers()...)
+	for _, n := range r.Members {
+		for _, relay := range r.Relays {
+			r.PathDelays[[2]string{n.Name, relay.Name}] = 400 * time.Millisecond
+		}
+	}
+	if count := r.countLeavesOfMembers(4 * time.Second); count != 0 {
+		t.Errorf("%d of %d leaves moved to a member, expected 0", count, len(r.Leaves))
 	}
 }
