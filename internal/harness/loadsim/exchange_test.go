@@ -3,8 +3,10 @@
 package loadsim
 
 import (
+	"flag"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,28 +16,34 @@ import (
 	"holloway.example/rootcast/internal/platform/event/simulated"
 )
 
-// The sizes of the exchange workload with 4,000 brokers.
-const (
-	exchangeRankCount = 200_000
-	ranksPerBroker    = 50
-	ranksPerRelay     = 3100
-	peersPerRank      = 16
-	addressBytes      = 256
-)
+const peersPerRank, addressBytes = 16, 256
 
-// Each scale has one level of that cluster at its full size. A relay always serves ranksPerRelay.
-var exchangeScales = map[string]Scale{
-	"leaves": {MemberCount: 3, RelayCount: 4, LeavesPerRelay: 62, CommitsPerSecond: 1000, ReadsPerSecond: 15_000},
-	"relays": {MemberCount: 5, RelayCount: 64, LeavesPerRelay: 4, CommitsPerSecond: 1000, ReadsPerSecond: 5000},
+var roundTrip = flag.Duration("round-trip", 0, "time that BenchmarkExchange adds to the round trip from each broker to its parents")
+
+// exchangeSize is that of the exchange workload. A relay gets the share of the followers' links that one of fullRelayCount has.
+type exchangeSize struct{ rankCount, ranksPerBroker, ranksPerRelay, fullRelayCount int }
+
+var exascaleSubtree = Scale{MemberCount: 3, RelayCount: 1, LeavesPerRelay: 109, CommitsPerSecond: 400, ReadsPerSecond: 1000}
+
+// Each case has one level of a cluster of 4,000 or 12,000 brokers at its full size.
+var exchangeCases = map[string]struct {
+	size  exchangeSize
+	scale Scale
+}{
+	"leaves":       {exchangeSize{200_000, 50, 3100, 64}, Scale{MemberCount: 3, RelayCount: 4, LeavesPerRelay: 62, CommitsPerSecond: 1000, ReadsPerSecond: 15_000}},
+	"relays":       {exchangeSize{200_000, 50, 3100, 64}, Scale{MemberCount: 5, RelayCount: 64, LeavesPerRelay: 4, CommitsPerSecond: 1000, ReadsPerSecond: 5000}},
+	"exascale":     {exchangeSize{1_000_000, 83, 9100, 110}, exascaleSubtree},
+	"idle-members": {exchangeSize{1_000_000, 83, 9100, 4}, exascaleSubtree},
+	"fast-members": {exchangeSize{1_000_000, 83, 9100, 50}, exascaleSubtree},
 }
 
 func formatAddressKey(rank int) []byte {
 	return fmt.Appendf(nil, "job/large-exchange/%d/address", rank)
 }
 
-func (c *Cluster) publishAddresses() (version uint64) {
+func (c *Cluster) publishAddresses(rankCount int) (version uint64) {
 	const batchKeyCount = 2000
-	for firstRank := 0; firstRank < exchangeRankCount; firstRank += batchKeyCount {
+	for firstRank := 0; firstRank < rankCount; firstRank += batchKeyCount {
 		puts := make([]kv.Operation, batchKeyCount)
 		for index := range puts {
 			puts[index] = kv.Operation{Kind: kv.OperationPut, Key: string(formatAddressKey(firstRank + index)), Value: make([]byte, addressBytes)}
@@ -48,7 +56,7 @@ func (c *Cluster) publishAddresses() (version uint64) {
 }
 
 // readAddresses runs the reads that follow the barrier's release, and returns when the last one is answered.
-func (c *Cluster) readAddresses(version uint64) {
+func (c *Cluster) readAddresses(size exchangeSize, version uint64) {
 	openCount := 0
 	readKeys := func(reader *client, keys [][]byte, done func()) {
 		openCount++
@@ -58,20 +66,26 @@ func (c *Cluster) readAddresses(version uint64) {
 			done()
 		})
 	}
+	var readChunks func(reader *client, keys [][]byte)
+	readChunks = func(reader *client, keys [][]byte) {
+		if count := min(len(keys), kv.MaxReadKeys); count > 0 {
+			readKeys(reader, keys[:count], func() { readChunks(reader, keys[count:]) })
+		}
+	}
 	var wideKeys [][]byte
-	for rank := 0; rank < exchangeRankCount; rank += ranksPerBroker {
+	for rank := 0; rank < size.rankCount; rank += size.ranksPerBroker {
 		wideKeys = append(wideKeys, formatAddressKey(rank))
 	}
 	for _, reader := range c.load.clients {
-		for index := range ranksPerRelay / c.scale.LeavesPerRelay {
+		for index := range size.ranksPerRelay / c.scale.LeavesPerRelay {
 			keys := make([][]byte, peersPerRank)
 			for keyIndex := range keys {
-				keys[keyIndex] = formatAddressKey(c.Random.IntN(exchangeRankCount))
+				keys[keyIndex] = formatAddressKey(c.Random.IntN(size.rankCount))
 			}
 			c.Schedule(c.DrawDuration(0, 100*time.Millisecond), func() {
 				readKeys(reader, keys, func() {
 					if index == 0 {
-						readKeys(reader, wideKeys, func() {})
+						readChunks(reader, wideKeys)
 					}
 				})
 			})
@@ -99,23 +113,29 @@ func (c *Cluster) sampleExchangeCounters() map[string]float64 {
 
 // BenchmarkExchange reports the simulated time and traffic of the exchange's reads. See journal/exchange.md.
 func BenchmarkExchange(b *testing.B) {
-	for name, scale := range exchangeScales {
-		scale.RelayCacheBytes, scale.LeafCacheBytes = 32<<20, 8<<20
-		b.Run(name, func(b *testing.B) { measureExchange(b, scale) })
+	for name, test := range exchangeCases {
+		test.scale.RelayCacheBytes, test.scale.LeafCacheBytes = 160*test.size.rankCount, 16<<20
+		b.Run(name, func(b *testing.B) { measureExchange(b, test.size, test.scale) })
 	}
 }
 
-func measureExchange(b *testing.B, scale Scale) {
+func measureExchange(b *testing.B, size exchangeSize, scale Scale) {
 	for b.Loop() {
 		c := Start(*firstSeed, scale, func(*simulated.World) *slog.Logger { return slog.New(slog.DiscardHandler) })
-		version := c.publishAddresses()
+		version := c.publishAddresses(size.rankCount)
 		for _, n := range c.ListFollowers() {
-			n.Machine.BytesPerSecond *= float64(scale.RelayCount*(Peak.MemberCount-1)) / float64(Peak.RelayCount*(scale.MemberCount-1))
+			relaysPerFollower := max(scale.RelayCount/(scale.MemberCount-1), 1)
+			n.Machine.BytesPerSecond *= float64(relaysPerFollower*(Peak.MemberCount-1)) / float64(size.fullRelayCount)
+		}
+		for _, parent := range slices.Concat(c.Members, c.Relays) {
+			for _, child := range slices.Concat(c.Relays, c.Leaves) {
+				c.PathDelays[[2]string{parent.Name, child.Name}] = *roundTrip
+			}
 		}
 		// The hedge budgets fill meanwhile.
 		c.Run(6 * time.Second)
 		startTime, before := c.Now(), c.sampleExchangeCounters()
-		c.readAddresses(version)
+		c.readAddresses(size, version)
 		endTime := c.Now()
 		for unit, total := range c.sampleExchangeCounters() {
 			b.ReportMetric(total-before[unit], unit)
