@@ -169,3 +169,4 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Results of release 0.3.0 at full scale](scale-0.3.0.md)
 - [Runs at full scale for 0.4.0](scale-0.4.0.md)
 - [Runs on many machines for 0.9.0](scale-0.9.0.md)
+- [The commit path against 0.8.0, Valkey and etcd](commit-path-figures.md)

@@ -29,7 +29,15 @@ the rule for growing backlogs ([window-jitter.md](window-jitter.md)), 144,000 wi
 A member then grows to 5.5 GiB within seconds, for the history, against 1.7 GiB. So slow first uses of the guest's pages remain the likely cause. It was not traced.
 
 "history: pace the first growth of the window" limits that growth to 128 MiB/s, once in a member's life, and lowered its size at dense from 4.4–5.3 to 2.6–2.9 GiB. It was measured only on a busy machine whose memory had been used before, showed no gain there, and was removed.
-**It is the first thing to try on a new machine.**
+**On a new machine it did not prevent the collapse.** There, alternating runs had these handoff p99 in milliseconds, in the order in which they ran:
+
+| Paced, 3.0 GiB a member | Unpaced, 4.6 to 5.3 GiB |
+|---|---|
+| **2,687** | **4,784** |
+| 391 | 91 |
+| 93 | 344 |
+
+Both runs that used more memory than any earlier one collapsed, and no other did. That supports the cause. Faulting pages in ahead of their use, on another thread, is untried.
 
 ## The loss in `saturate`
 
