@@ -56,3 +56,22 @@ func TestOpenFetchesContinueOnTheNewParent(t *testing.T) {
 		c.expectValues(id+1, "")
 	}
 }
+
+func TestRelayKeepsItsCacheOnAMemberThatHadNoChild(t *testing.T) {
+	w := newTestWorld(t)
+	first, second := w.startMember("first", 1), w.startMember("second", 1)
+	first.write("key", "value")
+	second.write("key", "value")
+	w.startBroker("relay", broker.Config{Role: role.TopRelay}, "first", "second")
+	c := w.connect("relay")
+	c.expectValues(c.sendRead(atLeast(1), "key"), "value")
+	// The standby link closes as idle.
+	w.Run(time.Minute)
+	version := second.write("other", "value")
+	w.Run(time.Millisecond)
+	first.process.Kill(false)
+	w.Run(time.Second)
+	if c.expectValues(c.sendRead(atLeast(version), "key"), "value"); second.readKeyCount != 0 {
+		t.Errorf("the new parent served %d keys, expected 0", second.readKeyCount)
+	}
+}

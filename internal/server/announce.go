@@ -69,15 +69,18 @@ func (a *announcer) startHeartbeats(now time.Duration) {
 	}
 }
 
-// schedule arranges an announcement of a new head. A server without child brokers keeps no changes and stays asleep.
+// schedule arranges an announcement of a new head. A server without child brokers stays asleep. Only a member
+// then keeps the changes, so that a relay which moves to it keeps its cache and those of its leaves.
 func (a *announcer) schedule(previousVersion uint64, changes *wire.Changes) {
-	if !a.hasHeartbeats {
+	if !a.hasHeartbeats && a.broker != nil {
 		a.changes.reset()
 		return
 	}
 	a.changes.add(previousVersion, changes, a.loop.TurnTime())
-	a.connections.filters.matchKeys(changes.Keys)
-	a.throttle.trigger()
+	if a.hasHeartbeats {
+		a.connections.filters.matchKeys(changes.Keys)
+		a.throttle.trigger()
+	}
 }
 
 // broadcast returns the number of child brokers.
