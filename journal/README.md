@@ -19,6 +19,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [PMIx for Open MPI](pmix.md)
 - [A rank's later MPI program runs or is refused](later-mpi-programs.md)
 - [The writes and the barrier of a very large job](fence-at-scale.md)
+- [What bounds the reads of a start of a million ranks](exchange-reads-at-12000.md)
 
 ## The data model
 
