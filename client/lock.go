@@ -161,3 +161,13 @@ func (l *Lock) Unlock(ctx context.Context) (Token, error) {
 	}
 	return token, err
 }
+
+// Lock starts session.Lock, and passes its result to done. The call takes a goroutine while it waits.
+func (p *Pipeline) Lock(ctx context.Context, session *Session, name string, lease *Lease, done func(*Lock, error)) {
+	startBackgroundCall(p, done, func() (*Lock, error) { return session.Lock(ctx, name, lease) })
+}
+
+// Unlock starts lock.Unlock, and passes its result to done.
+func (p *Pipeline) Unlock(ctx context.Context, lock *Lock, done func(Token, error)) {
+	startBackgroundCall(p, done, func() (Token, error) { return lock.Unlock(ctx) })
+}

@@ -136,6 +136,41 @@ func TestLockIgnoresForeignAndAbandonedKeys(t *testing.T) {
 	})
 }
 
+func TestPipelineLock(t *testing.T) {
+	ctx, session, _ := openTestSessions(t)
+	lease := requireResult(session.GrantLease(ctx, time.Minute))
+	pipeline := requireResult(client.NewPipeline())
+	const contenderCount = 20
+	var tokens []uint64
+	// Each holder's commit requires the value that its predecessor wrote.
+	requireResult(session.Put(ctx, "holder-count", []byte("0")))
+	for range contenderCount {
+		pipeline.Lock(ctx, session, "locks/pipeline", lease, func(lock *client.Lock, err error) {
+			txn := client.Txn{
+				Conditions: []client.Condition{requireResult(lock, err).IfHeld(), client.IfValue("holder-count", fmt.Append(nil, len(tokens)))},
+				Operations: []client.Operation{client.AddOperation("holder-count", 1)},
+			}
+			tokens = append(tokens, lock.FencingToken())
+			pipeline.Commit(ctx, session, txn, func(result client.CommitResult, err error) {
+				requireResult(result, err)
+				pipeline.Unlock(ctx, lock, func(token client.Token, err error) { requireResult(token, err) })
+			})
+		})
+	}
+	var invalidLeaseErr error
+	pipeline.Lock(ctx, session, "locks/pipeline", nil, func(_ *client.Lock, err error) { invalidLeaseErr = err })
+	pipeline.Close()
+	if len(tokens) != contenderCount || !slices.IsSorted(tokens) {
+		t.Errorf("fencing tokens are %d, expected %d growing ones", tokens, contenderCount)
+	}
+	if !errors.Is(invalidLeaseErr, client.ErrInvalidArgument) {
+		t.Errorf("error for a nil lease is %v, expected ErrInvalidArgument", invalidLeaseErr)
+	}
+	if keyCount := requireResult(session.Count(ctx, "locks/pipeline/")); keyCount != 0 {
+		t.Errorf("the lock has %d keys after the last Unlock, expected 0", keyCount)
+	}
+}
+
 func TestFollowSequenceYieldsEachKeyOnceInOrder(t *testing.T) {
 	ctx, writer, reader := openTestSessions(t)
 	var expected []string
