@@ -136,6 +136,8 @@ Ten watches last through all faults, and stall at times. After each batch, the w
 model at that version, and the last change must arrive. Three sessions grant, renew, revoke and abandon leases, none of which
 may end early, in part or never.
 
+Three sessions contend for one `Lock`, unless a node may run the previous release. Holders unlock, revoke their lease or let it expire.
+
 One session appends to a series of keys, and two others `Follow` each key, resuming at their offset through other brokers.
 The bytes that they have read must equal the model at each entry's version, and they must reach the last append.
 

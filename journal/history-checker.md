@@ -29,6 +29,16 @@ clock and each session knew at each moment.
 - An empty listing has no entry and so no token. It must match some version between its freshness bound and the first
   commit that began after it ended. Skipping it would miss a broker that answers with success and no data.
 
+## Locks
+`Lock` commits without a marker, and its keys expire at versions that no client learns, so the model omits them. The rules use the holders alone, sorted by fencing token.
+A holder certainly holds until it starts to unlock or revoke, or until a TTL after its last recorded renewal. The client's background renewals are not recorded, and
+`Lease.Err` is under test, so each holder renews once itself. Comparing the order of the calls' returns would raise false alarms: a holder can be descheduled past its lease before its return is recorded.
+A failed `Lock` or `Unlock` continues in the background, so each explains up to two unobserved versions.
+The load first recorded `GrantLease` as one commit. On a starved machine its lease of 1 s expired before the call's own first renewal, which broke the rule `progress` without a bug. They are now two calls.
+
+Seeds 1 to 40 passed. The first 16 had 26 to 167 acquisitions each. Two bugs were planted in the client, and both seeds of each failed: one contender in eight ignores its predecessor
+(`lock-exclusion`, `lock-order`, `lock-handover`), and the fencing token is the lease's ID (those and `version-reused`). The simulation and the C and Python drivers do not call `Lock`.
+
 ## Evidence
 Each rule has a scripted history that violates it, and the test asserts the exact set of violated rules. The
 workload also runs on the real state machine, with lost requests and replies: 800 seeds of 3,000 operations gave no

@@ -66,6 +66,9 @@ const (
 	RuleLeaseEarly        Rule = "lease-early"        // a lease lasts for its TTL after a renewal was sent, unless it is revoked
 	RuleLeaseAtomic       Rule = "lease-atomic"       // a lease's keys are deleted in one commit
 	RuleLeaseRevived      Rule = "lease-revived"      // a lease that has ended stays ended
+	RuleLockOrder         Rule = "lock-order"         // a lock's fencing tokens grow with each holder
+	RuleLockExclusion     Rule = "lock-exclusion"     // a holder acquires only after each predecessor released, or its lease can have ended
+	RuleLockHandover      Rule = "lock-handover"      // a holder's session is at least as new as each predecessor's release
 	RuleErrorClass        Rule = "error-class"        // an error has a class that its operation may return
 	RuleDeadline          Rule = "deadline"           // a call returns by its deadline
 	RuleProgress          Rule = "progress"           // calls succeed once the faults have healed
@@ -145,6 +148,7 @@ func Check(history History, deadlineSlack time.Duration) *Report {
 	c.checkResponses(deadlineSlack)
 	c.checkWatchOrder()
 	c.checkLeases()
+	c.checkLocks()
 	barriers := groupBarriers(slices.DeleteFunc(slices.Clone(history.Operations), (*Operation).IsAllgather))
 	c.checkAllgathers()
 	c.checkBarriers(barriers, ComputeWithdrawalDelay(deadlineSlack))

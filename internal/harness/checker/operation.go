@@ -28,6 +28,9 @@ const (
 	KindLeaseCommit Kind = "lease-commit" // Commit(Txn) of a grant, of puts with Lease, or of its revocation
 	KindRenew       Kind = "renew"        // one renewal of Lease
 	KindLeaseRead   Kind = "lease-read"   // GetMany of the Keys of Lease
+
+	KindLock   Kind = "lock"   // Lock(Prefix, Lease). The response's Token is the session's.
+	KindUnlock Kind = "unlock" // Unlock of the lock with ReleasedFencingToken
 )
 
 // Mode is the freshness mode of a read or a listing.
@@ -78,6 +81,8 @@ type Request struct {
 	Freshness Freshness  `json:",omitzero"`
 	Barrier   Barrier    `json:",omitzero"`
 	Lease     kv.LeaseID `json:",omitzero"`
+	// ReleasedFencingToken is the FencingToken of the lock that KindUnlock releases.
+	ReleasedFencingToken uint64 `json:",omitzero"`
 	// Contribution is the value of an allgather, and is unique.
 	Contribution []byte `json:",omitzero"`
 	// IsFinal marks the listing that starts after every other operation has ended.
@@ -105,6 +110,10 @@ type Response struct {
 	FailedCondition int        `json:",omitzero"`
 	// Gathered is the result of an allgather. Token is then the session's.
 	Gathered [][]byte `json:",omitzero"`
+	// FencingToken is that of an acquired lock.
+	FencingToken uint64 `json:",omitzero"`
+	// IsLeaseUnconfirmed is set if the error says that the lease may have expired. That error has no class.
+	IsLeaseUnconfirmed bool `json:",omitzero"`
 	// AreWritesApplied is set if a fence's error says so.
 	AreWritesApplied bool `json:",omitzero"`
 }

@@ -93,19 +93,21 @@ func (c *checker) checkOutcome(next *commit) {
 	}
 }
 
+// claim assigns a version to the operation that created it.
+type claim struct {
+	version uint64
+	owner   *Operation
+}
+
 // checkVersions checks that each version has exactly one owner. A version without
-// a known owner may be a barrier completion that no rank heard of, the expiry of a lease, or a step of an allgather.
+// a known owner may be a barrier completion that no rank heard of, the expiry of a lease, or a step of an allgather or of a failed lock call.
 func (c *checker) checkVersions(barriers []*barrierGroup) {
-	type claim struct {
-		version uint64
-		owner   *Operation
-	}
-	claims := make([]claim, 0, len(c.applied))
+	claims, unobservedLockCount := c.listLockClaims()
 	for _, next := range c.applied {
 		claims = append(claims, claim{next.version, next.Operation})
 	}
 	leaseCommits, unobservedCount := c.listLeaseCommits()
-	unobservedCount += c.countAllgatherVersions()
+	unobservedCount += c.countAllgatherVersions() + unobservedLockCount
 	for _, next := range leaseCommits {
 		claims = append(claims, claim{next.Token.Version, next})
 	}

@@ -67,17 +67,20 @@ func (c *checker) checkResponseForm(operation *Operation) {
 }
 
 func (c *checker) isAllowedError(operation *Operation) bool {
+	if operation.IsLeaseUnconfirmed {
+		return operation.Kind == KindLock
+	}
 	switch operation.Code {
 	case kv.CodeNotFresh, kv.CodeUnavailable, kv.CodeOverloaded:
 		return operation.Kind != KindObserve
 	case kv.CodeConditionFailed, kv.CodeOutcomeUnknown:
-		return operation.Kind == KindCommit || operation.Kind == KindLeaseCommit
+		return operation.Kind == KindCommit || operation.Kind == KindLeaseCommit || operation.Kind == KindUnlock && operation.Code == kv.CodeOutcomeUnknown
 	case kv.CodeQuotaExceeded:
 		return c.history.MayExceedQuota && (operation.Kind == KindCommit || operation.Kind == KindLeaseCommit || operation.IsAllgather())
 	case kv.CodeKeyExists:
 		return operation.mayFindExistingKey()
 	case kv.CodeLeaseExpired:
-		return operation.Kind == KindRenew || operation.isLeaseOperation(kv.OperationPut)
+		return operation.Kind == KindRenew || operation.Kind == KindLock || operation.isLeaseOperation(kv.OperationPut)
 	case kv.CodeSnapshotExpired:
 		// The later pages of a listing need a pin, which a failover can lose.
 		return operation.Kind == KindList || operation.IsAllgather() || operation.Freshness.Mode == ModeExact
@@ -96,7 +99,7 @@ func (c *checker) isAfterHealing(operation *Operation) bool {
 func (c *checker) checkProgress(operation *Operation) {
 	// A healthy store also gives these answers. checkBarriers finds the rounds that should have completed.
 	isAnswer := operation.Code == kv.CodeConditionFailed || operation.Code == kv.CodeBarrierAborted || operation.Code == kv.CodeLeaseExpired ||
-		operation.Code == kv.CodeKeyExists || operation.Code == kv.CodeSnapshotExpired && (operation.Freshness.Mode == ModeExact || c.mayResumeAllgather(operation))
+		operation.IsLeaseUnconfirmed || operation.Code == kv.CodeKeyExists || operation.Code == kv.CodeSnapshotExpired && (operation.Freshness.Mode == ModeExact || c.mayResumeAllgather(operation))
 	if operation.hasFailed() && !isAnswer && c.isAfterHealing(operation) {
 		c.addViolation(RuleProgress, operation, "the call began after the faults healed at %v, and failed", c.history.HealedAt[operation.Clock])
 	}

@@ -45,6 +45,7 @@ func executeRequest(ctx context.Context, session *client.Session, request checke
 func applyError(response checker.Response, err error) checker.Response {
 	if err != nil {
 		response = checker.NewErrorResponse(err)
+		response.IsLeaseUnconfirmed = errors.Is(err, client.ErrLeaseUnconfirmed)
 	}
 	if failure, ok := errors.AsType[*client.ConditionError](err); ok {
 		response.Token, response.FailedCondition = failure.Token, failure.Index

@@ -67,7 +67,7 @@ func SummarizeReport(report *checker.Report) string {
 	for _, count := range report.FailureCounts {
 		failureCount += count
 	}
-	return fmt.Sprintf("%d calls succeeded (%d commits, %d barrier calls, %d GET pipelines), %d failed, %d outcomes unknown (%d applied)",
+	return fmt.Sprintf("%d calls succeeded (%d commits, %d barrier calls, %d GET pipelines, %d locks), %d failed, %d outcomes unknown (%d applied)",
 		successCount, report.SuccessCounts[checker.KindCommit], report.SuccessCounts[checker.KindBarrier], report.SuccessCounts[checker.KindPlainRead],
-		failureCount, report.UnknownCount, report.UnknownAppliedCount)
+		report.SuccessCounts[checker.KindLock], failureCount, report.UnknownCount, report.UnknownAppliedCount)
 }

@@ -150,6 +150,11 @@ func (l *Load) Start() {
 		l.sessions.Go(func() { l.runGatewaySession(l.allocateSessionID(), index/gatewaySessionCount) })
 	}
 	l.sessions.Go(l.runPipeline)
+	if !l.config.HasPreviousRelease {
+		for range lockSessionCount {
+			l.sessions.Go(func() { l.runLockContender(l.allocateSessionID()) })
+		}
+	}
 	for id := range checker.SessionID(sessionCount) {
 		l.sessions.Go(func() { l.runSession(id, -1) })
 	}
