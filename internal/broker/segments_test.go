@@ -57,13 +57,15 @@ func TestWideReadsPassABurstInSegmentsAndShareThem(t *testing.T) {
 
 // Two segments in each round trip would need 20 round trips.
 func TestSegmentsAlsoUseTheFetchWindow(t *testing.T) {
-	w, member, c := startRelayWithWindow(t, segmentTestWindow)
-	keys := writeWideKeys(w, member, kv.MaxReadKeys)
-	fillFetchWindow(c)
-	startTime := w.Now()
-	c.expectValues(c.sendRead(atLeast(0), keys...), keys...)
-	if elapsed := w.Now() - startTime; elapsed > 8*windowTestDelay {
-		t.Errorf("the read took %v, expected at most 8 round trips of %v", elapsed, windowTestDelay)
+	for minWindow, maxDuration := range map[int]time.Duration{segmentTestWindow: 8 * windowTestDelay, 0: 9 * windowTestDelay} { // 0 selects the default.
+		w, member, c := startRelayWithWindow(t, minWindow)
+		keys := writeWideKeys(w, member, kv.MaxReadKeys)
+		fillFetchWindow(c)
+		startTime := w.Now()
+		c.expectValues(c.sendRead(atLeast(0), keys...), keys...)
+		if elapsed := w.Now() - startTime; elapsed > maxDuration {
+			t.Errorf("with MinCommitWindow %d, the read took %v, expected at most %v", minWindow, elapsed, maxDuration)
+		}
 	}
 }
 
