@@ -37,14 +37,44 @@ func TestHandoverDoesNotWaitForLaggingFollower(t *testing.T) {
 
 func TestHandoverEndsWhenSuccessorFallsBehind(t *testing.T) {
 	r := startRun(t, *firstSeed)
-	leader, minority, observer := r.FindLeader(), r.listMinority(), r.ListFollowers()[len(r.Members)/2]
-	LimitLink(0.5)(r.Cluster, leader)
-	if !r.RunUntil(recoveryTime, func() bool { return leader.Replica.Counters().SlowLeaderHandovers.Load() > 0 }) {
-		t.Fatal("the slow leader started no handover")
-	}
+	minority, observer := r.listMinority(), r.ListFollowers()[len(r.Members)/2]
+	leader := r.startSlowHandover()
 	// The successor is the first of the voters that are named equally often.
 	for _, n := range minority {
 		n.Machine.ReceiveBytesPerSecond = leader.Machine.BytesPerSecond / 40
+	}
+	r.expectProgress(observer, time.Second)
+}
+
+// startSlowHandover returns once a leader with a slow link has started a handover.
+func (r *run) startSlowHandover() (leader *Node) {
+	r.t.Helper()
+	leader = r.FindLeader()
+	LimitLink(0.5)(r.Cluster, leader)
+	if !r.RunUntil(recoveryTime, func() bool { return leader.Replica.Counters().SlowLeaderHandovers.Load() > 0 }) {
+		r.t.Fatal("the slow leader started no handover")
+	}
+	return leader
+}
+
+// A retransmission behind the queue of a slow link stalls the log for about this long.
+func TestHandoverOutlastsStallOfSuccessor(t *testing.T) {
+	const stallDuration = 450 * time.Millisecond
+	r := startRun(t, *firstSeed)
+	minority := r.listMinority()
+	leader := r.startSlowHandover()
+	r.pauseNodes(stallDuration, minority...)
+	if !r.RunUntil(2*time.Second, func() bool { return !leader.Health.IsLeader }) {
+		t.Errorf("the leader abandoned its handover after a stall of %v", stallDuration)
+	}
+}
+
+func TestHandoverEndsWhenSuccessorStops(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	minority, observer := r.listMinority(), r.ListFollowers()[len(r.Members)/2]
+	r.startSlowHandover()
+	for _, n := range minority {
+		n.Process.SetPaused(true)
 	}
 	r.expectProgress(observer, time.Second)
 }

@@ -218,7 +218,8 @@ func (m *leaderMonitor) continueHandover() {
 	if successor == nil || !m.IsLeader() || !m.hasAcknowledged(successor, m.attemptIndex) {
 		return
 	}
-	if appends := m.getStream(successor); appends.sentBytes > 0 && appends.stalledTicks < base.ElectionTicks/2 ||
+	// One retransmission behind the queue of a slow link can stall the appends for longer than an attempt.
+	if appends := m.getStream(successor); appends.sentBytes > 0 && appends.stalledTicks < 2*base.ElectionTicks ||
 		successor.Bulk.HasFragments() && !successor.Bulk.IsBacklogged() && m.contacts.isResponsive(successor.RaftID) {
 		m.startSlowHandover(successor.RaftID)
 	}
