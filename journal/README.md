@@ -154,6 +154,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Suspected bugs and recorded problems without a script](leads.md)
 - [Promise check of 0.9.0: operations](promise-check-0.9.0-operations.md)
 - [Promise check of 0.9.0: the job start and the clients](promise-check-0.9.0-job-start.md)
+- [Promise check of 0.9.0: the late changes](promise-check-0.9.0-late-changes.md)
 
 ## Measurements
 

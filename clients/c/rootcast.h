@@ -290,7 +290,8 @@ rootcast_status rootcast_follow_sequence(rootcast_session *session, rootcast_byt
 rootcast_status rootcast_read_follower(rootcast_follower *follower, const rootcast_options *options, rootcast_result *result);
 void rootcast_free_follower(rootcast_follower *follower);
 
-// Leases. With a wrong clock, a later store can repeat an ID, so observe a token of the lease's store before you use an ID from another client.
+// Leases. With a wrong clock, a later store can repeat an ID. So observe a token of the lease's store before you use
+// an ID from another client.
 
 // Owns a thread that renews a lease. A forked child does not renew its parent's leases.
 typedef struct rootcast_lease rootcast_lease;
