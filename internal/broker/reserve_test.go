@@ -1,12 +1,15 @@
 package broker_test
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/transport"
 )
 
@@ -54,6 +57,24 @@ func checkWholeRate(t *testing.T, usesFences bool) {
 		}
 		if elapsed, expected := w.Now()-startTime, commitCount*time.Second/rate; elapsed < expected*9/10 || elapsed > expected+5*delay+100*time.Millisecond {
 			t.Errorf("with a delay of %s, the commits took %s, expected about %s", delay, elapsed, expected)
+		}
+	}
+}
+
+func TestCommitKeepsItsBodyUntilItsReservation(t *testing.T) {
+	for _, valueBytes := range []int{100, wire.MaxSmallCommitBytes + 1, event.MaxCopiedFrameBytes + 1} {
+		w, member, _ := startGrantedChain(t, broker.Config{})
+		w.Run(time.Second)
+		c := w.connect("leaf")
+		// After this refusal, the commits of the client, which has full access, wait for reservations.
+		w.sendCommitsFor(time.Millisecond, c, member, kv.Errorf(kv.CodeOverloaded, "one user's rate"))
+		operation := kv.Operation{Kind: kv.OperationPut, Key: "key", Value: bytes.Repeat([]byte{'v'}, valueBytes)}
+		commit := buildCommit(wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{operation}}})
+		member.commitBodies = nil
+		c.send(commit)
+		w.RunUntil(time.Second, func() bool { return len(member.commitBodies) > 0 })
+		if !slices.Equal(member.commitBodies, []string{string(commit.Body)}) {
+			t.Errorf("with a value of %d bytes, the member got %d commits, expected one with the client's body", valueBytes, len(member.commitBodies))
 		}
 	}
 }

@@ -140,8 +140,8 @@ func (t *rateTable) enqueueCommit(r *Request, message *wire.Commit, resume func(
 		r.Fail(kv.Errorf(kv.CodeOverloaded, "%d commits of user %d already wait for its rate limit", queue.commits.Len(), key.user))
 		return
 	}
-	if !key.isLarge {
-		message.Body = bytes.Clone(message.Body) // It may alias the connection's read buffer.
+	if len(message.Body) <= event.MaxCopiedFrameBytes && (!key.isLarge || key.user == 0) {
+		message.Body = bytes.Clone(message.Body) // It may alias the connection's read buffer, unless startRequest has copied a restricted user's.
 		r.ChargeCommitBody()
 	}
 	r.enterStage(stageQueue)
