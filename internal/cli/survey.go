@@ -33,8 +33,8 @@ func formatBrokerSurvey(survey client.BrokerSurvey) string {
 		}
 	}
 	answered := byState[kv.BrokerOK]
-	text := fmt.Sprintf("\nbrokers\t%d: %d ok, %d silent, %d missing, %d unknown\n", len(survey.Brokers), len(answered),
-		len(byState[kv.BrokerSilent]), len(byState[kv.BrokerMissing]), len(byState[kv.BrokerUnknown]))
+	text := fmt.Sprintf("\nbrokers\t%d: %d ok, %d silent, %d missing\n", len(survey.Brokers), len(answered),
+		len(byState[kv.BrokerSilent]), len(byState[kv.BrokerMissing]))
 	if len(answered) > 0 {
 		text += fmt.Sprintf("round trip\tmedian %s, p99 %s, largest %s (%s)\n", formatRoundTrip(answered[len(answered)/2]),
 			formatRoundTrip(answered[len(answered)/100]), formatRoundTrip(answered[0]), answered[0].Name)

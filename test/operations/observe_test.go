@@ -177,7 +177,7 @@ func TestStatusFindsSlowAndMissingBrokers(t *testing.T) {
 	requireNoError(t, d.Members[0].Kill())
 	waitUntil(d.Ctx, t, func() error {
 		output := d.runClientCommand(local, 0, "status", "--brokers")
-		if !strings.Contains(output, "6: 4 ok, 0 silent, 2 missing, 0 unknown") || !strings.Contains(output, "member member1: ") {
+		if !strings.Contains(output, "6: 4 ok, 0 silent, 2 missing\n") || !strings.Contains(output, "member member1: ") {
 			return fmt.Errorf("unexpected output:\n%s", output)
 		}
 		return nil

@@ -6,8 +6,6 @@ const (
 	BrokerSilent = "silent"
 	// BrokerMissing is in the cluster file, and is not connected to any node that answered.
 	BrokerMissing = "missing"
-	// BrokerUnknown runs a release that cannot answer, or may be below a node that does.
-	BrokerUnknown = "unknown"
 	BrokerOK      = "ok"
 )
 
@@ -19,7 +17,7 @@ const ReleaseBeforeRoster = "0.8.0 or earlier"
 
 // BrokerSurvey describes every broker of the tree.
 type BrokerSurvey struct {
-	// Brokers lists the worst first: the silent, the missing, the unknown, and then the others by descending round trip.
+	// Brokers lists the worst first: the silent, the missing, and then the others by descending round trip.
 	Brokers []BrokerStatus `json:"brokers"`
 	// UnsurveyedMembers holds, by member name, why that member's part of the tree is not included.
 	UnsurveyedMembers map[string]string `json:"unsurveyed_members,omitempty"`
