@@ -19,6 +19,10 @@ import (
 
 func getClusterFile(command *cobra.Command) string { return command.Flag("cluster").Value.String() }
 
+func findCredentialsDirectory(command *cobra.Command) string {
+	return filepath.Dir(cmp.Or(command.Flag("credentials").Value.String(), findDefaultCredentials(getClusterFile(command))))
+}
+
 func addStoppedFlag(command *cobra.Command, stoppedNames *[]string) {
 	command.Flags().StringSliceVar(stoppedNames, "stopped", nil, "`NAMES` of former members whose machines are stopped; their certificates are denied")
 }
@@ -31,7 +35,7 @@ func excludeOmittedMembers(ctx context.Context, command *cobra.Command, admin *a
 	if err != nil {
 		return err
 	}
-	directory := filepath.Dir(cmp.Or(command.Flag("credentials").Value.String(), findDefaultCredentials(clusterFile)))
+	directory := findCredentialsDirectory(command)
 	omitted := cluster.ListOmittedMembers(directory)
 	if slices.ContainsFunc(omitted, func(machine config.Member) bool { return !slices.Contains(stoppedNames, machine.Name) }) {
 		return newOmissionError(omitted)
@@ -101,15 +105,13 @@ func completeReplacement(ctx context.Context, command *cobra.Command, admin *adm
 	} else {
 		command.PrintErrf("Wrote %q to %s. Copy that file to every member, and reload them.\n", line, clusterFile)
 	}
-	const maxNameCount = 20
-	missing := admin.WaitForBrokers(ctx, store)
-	if len(missing) == 0 {
-		return
+	missing, denied := admin.WaitForBrokers(ctx, store, findCredentialsDirectory(command))
+	if len(missing) > 0 {
+		command.PrintErrf("%d brokers have not reported store %s: %s. Any of them that is running may still answer from the old store. "+
+			"Copy the cluster file to them too, reload them, and see \"rootcast status --brokers\"\n", len(missing), store, abbreviateHostList(missing))
 	}
-	names := strings.Join(missing[:min(len(missing), maxNameCount)], ", ")
-	if len(missing) > maxNameCount {
-		names += ", ..."
+	if len(denied) > 0 {
+		command.PrintErrf("%d brokers have denied certificates: %s. Any of them that is running may still answer from the old store. "+
+			"Stop them, or give them new credentials with \"rootcast cert issue NAME\"\n", len(denied), abbreviateHostList(denied))
 	}
-	command.PrintErrf("%d brokers have not reported store %s: %s. Any of them that is running may still answer from the old store. "+
-		"Copy the cluster file to them too, reload them, and see \"rootcast status --brokers\"\n", len(missing), store, names)
 }

@@ -54,13 +54,18 @@ func isStoreServing(members []kv.MemberStatus, store kv.StoreID) bool {
 	return hasLeader && servingCount > len(voters)/2
 }
 
-// WaitForBrokers waits until every broker of the cluster file has adopted store, or until
-// no further one has for adoptionTimeout. It returns the names of the others, in file order.
-func (c *Client) WaitForBrokers(ctx context.Context, store kv.StoreID) (missing []string) {
+// WaitForBrokers waits until every broker of the cluster file has adopted store, or until no further one has for adoptionTimeout.
+// It does not wait for those whose certificates in credentialsDirectory are denied. Both results are in file order.
+func (c *Client) WaitForBrokers(ctx context.Context, store kv.StoreID, credentialsDirectory string) (missing, denied []string) {
+	deniedNames := c.cluster.ListDeniedNames(credentialsDirectory)
 	isMissing := map[string]bool{}
 	for index := range c.cluster.Brokers {
 		name := c.cluster.Brokers[index].Name
-		missing, isMissing[name] = append(missing, name), true
+		if _, isDenied := slices.BinarySearch(deniedNames, name); isDenied {
+			denied = append(denied, name)
+		} else {
+			missing, isMissing[name] = append(missing, name), true
+		}
 	}
 	var surveys sync.WaitGroup
 	defer surveys.Wait()
@@ -94,5 +99,5 @@ func (c *Client) WaitForBrokers(ctx context.Context, store kv.StoreID) (missing 
 		case <-ctx.Done():
 		}
 	}
-	return slices.DeleteFunc(missing, func(name string) bool { return !isMissing[name] })
+	return slices.DeleteFunc(missing, func(name string) bool { return !isMissing[name] }), denied
 }
