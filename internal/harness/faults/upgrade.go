@@ -20,7 +20,7 @@ func NewUpgradePlan(seed uint64) Plan {
 	return plan
 }
 
-// upgradeNodes restarts each node from Options.Binary, in the order of docs/operations.md, and waits for the newest feature level.
+// upgradeNodes restarts each node from Options.Binary, in the order of docs/upgrade.md, and waits for the newest feature level.
 func (f *activeFault) upgradeNodes(ctx context.Context) {
 	for _, upgraded := range f.nodes {
 		unlock := lockNodes(upgraded)
