@@ -29,7 +29,7 @@ func (c *Config) resolveDefaults() {
 func (c *Config) buildUpstreamConfig() upstream.Config {
 	return upstream.Config{
 		Parents: c.Parents, Role: c.Role, MemberChildCount: c.MemberChildCount, AnnounceDelay: c.AnnounceDelay, LinkDelay: c.LinkDelay,
-		Name: c.Name, DialAddresses: c.DialAddresses, Roster: c.Roster,
+		Name: c.Name, DialAddresses: c.DialAddresses, Roster: c.Roster, SiblingCount: c.SiblingCount,
 		StoreGeneration: c.StoreGeneration, FilterAnnouncements: c.FilterAnnouncements, FilterGrants: c.FilterGrants, Random: c.Random, Logger: c.Server.Logger,
 	}
 }

@@ -60,7 +60,7 @@ func (u *Upstream) updateLinks() {
 	delay := suspectSilence
 	health := u.parent.getHealth()
 	if health <= lagging {
-		u.relayDeadline = 0
+		u.outage = outageSearch{}
 		if u.parent.leaderName != "" && u.parent.leaderName != u.lastLeaderName {
 			u.observeNewLeader()
 		}
@@ -74,6 +74,8 @@ func (u *Upstream) updateLinks() {
 		if len(u.candidates) == 0 && now >= u.nextRebalance && pause == 0 {
 			u.dialPreferredParent()
 		}
+	case health == withoutQuorum && now < u.outage.resumeTime:
+		delay = min(u.outage.resumeTime-now, server.HeartbeatInterval)
 	case len(u.candidates) == maxCandidateCount, len(u.candidates) > 0 && (u.parent == nil || u.getPass() > 2):
 		// Overlapping candidates would add to a storm of handshakes at start-up, or in a long outage.
 		delay = server.HeartbeatInterval
@@ -267,6 +269,7 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 	case l.store != 0 && storeErr != nil:
 		u.refuseStore(l, storeErr)
 	case !u.isBetterParent(l, welcome):
+		u.pauseSearch(l)
 		l.close(errReplaced)
 	case u.isUnordered(welcome) && l.confirmedStore != l.store:
 		u.confirmStore(l)
@@ -286,7 +289,7 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		for _, replaced := range append([]*Link{u.parent, u.rootless, u.overdueCandidate}, u.candidates...) {
 			replaced.close(errReplaced)
 		}
-		u.parent, u.leader, u.rebalanceCount, u.relayDeadline = l, leader, 0, 0
+		u.parent, u.leader, u.rebalanceCount, u.outage = l, leader, 0, outageSearch{}
 		u.recordQuorumTime()
 		u.standbys.clearGains()
 		u.scheduleRebalance()
@@ -369,16 +372,6 @@ func (u *Upstream) isBetterParent(candidate *Link, welcome *wire.Welcome) bool {
 	default:
 		return health < currentHealth
 	}
-}
-
-// waitsForRelay takes a candidate that has the majority which the parent lacks. A relay looks for such a member too, and gets
-// MaxQuorumAge from the first call to find it. Otherwise the end of each outage would move the leaves to the members.
-func (u *Upstream) waitsForRelay(candidate *Link) bool {
-	if !u.parent.IsToRelay() || candidate.IsToRelay() {
-		return false
-	}
-	u.relayDeadline = cmp.Or(u.relayDeadline, u.loop.Now()+MaxQuorumAge)
-	return u.loop.Now() < u.relayDeadline
 }
 
 // hasBetterVersion compares candidate with the parent, while neither has a majority. A parent that is behind this broker answers no

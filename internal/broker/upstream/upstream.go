@@ -28,6 +28,7 @@ type Config struct {
 	Roster                   *wire.Roster
 	Role                     role.Role
 	MemberChildCount         int
+	SiblingCount             int
 	AnnounceDelay, LinkDelay transport.Delay
 	FilterAnnouncements      bool
 	FilterGrants             bool
@@ -141,8 +142,7 @@ type Upstream struct {
 	rebalanceCount int
 	// returnBackoff delays them after a move to a faster parent.
 	returnBackoff flow.Backoff
-	// relayDeadline, unless zero, ends waitsForRelay.
-	relayDeadline time.Duration
+	outage        outageSearch
 	// quorumTime is the branch's last known contact with a majority.
 	quorumTime time.Duration
 	// lastLeaderName is the last leader that a parent named, and formerLeaderName the one before.

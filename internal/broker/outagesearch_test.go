@@ -1,0 +1,89 @@
+package broker_test
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/platform/event"
+)
+
+// largeClusterFixture has one of 12,100 leaves, with its three relays and five members.
+type largeClusterFixture struct {
+	*testWorld
+	members []*scriptedMember
+	leaf    *broker.Broker
+	// leafDialCount counts the leaf's connections to members.
+	leafDialCount int
+}
+
+var fixtureMemberNames, fixtureRelayNames = []string{"a", "b", "c", "d", "e"}, []string{"first", "second", "third"}
+
+func newLargeClusterFixture(t *testing.T) *largeClusterFixture {
+	f := &largeClusterFixture{testWorld: newTestWorld(t)}
+	for _, name := range fixtureMemberNames {
+		member := f.startMember(name, 1)
+		member.loop.Listen(event.ServiceStore, func(conn event.Conn, peer event.Peer) event.Handler {
+			if peer.Name == "leaf" {
+				f.leafDialCount++
+			}
+			return member.server.Accept(conn, peer)
+		})
+		f.members = append(f.members, member)
+	}
+	for _, name := range fixtureRelayNames {
+		f.startBroker(name, broker.Config{Role: role.TopRelay}, fixtureMemberNames...)
+	}
+	config := buildLeafConfig(fixtureRelayNames...)
+	config.MemberChildCount, config.SiblingCount = 110, 110
+	f.leaf = f.startBroker("leaf", config, fixtureMemberNames...)
+	return f
+}
+
+func (f *largeClusterFixture) cutOffRelays() {
+	for _, relay := range fixtureRelayNames {
+		for _, member := range fixtureMemberNames {
+			f.SetBlocked(relay, member, true)
+			f.SetBlocked(member, relay, true)
+		}
+	}
+}
+
+func (f *largeClusterFixture) setQuorumAge(age time.Duration) {
+	for _, member := range f.members {
+		member.quorumAge = age
+	}
+}
+
+func (f *largeClusterFixture) expectMoveToMember(timeout time.Duration) {
+	f.t.Helper()
+	startTime := f.Now()
+	f.RunUntil(time.Minute, func() bool { return f.leaf.GetStats().ParentConnections > 1 })
+	if elapsed := f.Now() - startTime; elapsed > timeout || f.leafDialCount == 0 {
+		f.t.Errorf("the parent is %q after %v, expected a member within %v", f.leaf.GetStats().ParentName, elapsed, timeout)
+	}
+}
+
+// Redis clients time out after 4 s.
+func TestLeafOfCutOffRelaysMovesToAMemberSoon(t *testing.T) {
+	for offset := time.Duration(0); offset < time.Second; offset += 50 * time.Millisecond {
+		f := newLargeClusterFixture(t)
+		f.Run(time.Second + offset)
+		f.cutOffRelays()
+		f.expectMoveToMember(3400 * time.Millisecond)
+	}
+}
+
+func TestLeafOfALargeClusterRarelyDialsMembersInAnOutage(t *testing.T) {
+	f := newLargeClusterFixture(t)
+	f.setQuorumAge(time.Minute)
+	f.Run(time.Minute)
+	if f.leafDialCount > 8 {
+		t.Errorf("the leaf dialed members %d times in a minute, expected about 5", f.leafDialCount)
+	}
+	f.expectParentState(f.leaf, "first", 1)
+	f.cutOffRelays()
+	f.setQuorumAge(0)
+	f.expectMoveToMember(25 * time.Second)
+}

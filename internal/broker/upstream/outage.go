@@ -1,0 +1,38 @@
+package upstream
+
+import "time"
+
+// memberDialInterval separates the handshakes of all leaves together with the members, while those have no majority.
+const memberDialInterval = time.Millisecond
+
+// outageSearch paces the dials of a broker below a relay, while its parent has no majority. Usually no member has one either, and the
+// relays find the first that does. The broker's own dials matter only if its relays are cut off. See journal/parent-choice.md.
+type outageSearch struct {
+	// No candidate is dialed before resumeTime.
+	resumeTime time.Duration
+	// relayDeadline, unless zero, ends waitsForRelay.
+	relayDeadline time.Duration
+}
+
+// pauseSearch takes a candidate that is no better than the parent. After a member's answer, the broker waits for all other leaves' turns.
+func (u *Upstream) pauseSearch(candidate *Link) {
+	now, leafCount := u.loop.Now(), u.config.MemberChildCount*u.config.SiblingCount
+	if leafCount > 0 && u.parent.getHealth() == withoutQuorum && !candidate.IsToRelay() && now >= u.outage.resumeTime {
+		u.outage.resumeTime = now + u.addJitter(time.Duration(leafCount)*memberDialInterval)
+	}
+}
+
+// waitsForRelay takes a candidate that has the majority which the parent lacks. A relay looks for such a member too, and gets
+// MaxQuorumAge from the first call to find it. Otherwise the end of each outage would move the leaves to the members.
+// A first pass starts at that deadline.
+func (u *Upstream) waitsForRelay(candidate *Link) bool {
+	if !u.parent.IsToRelay() || candidate.IsToRelay() {
+		return false
+	}
+	now := u.loop.Now()
+	if u.outage.relayDeadline == 0 {
+		u.outage = outageSearch{resumeTime: now + MaxQuorumAge, relayDeadline: now + MaxQuorumAge}
+		u.dialCount, u.nextDialTime = 0, 0
+	}
+	return now < u.outage.relayDeadline
+}
