@@ -35,6 +35,20 @@ func TestHandoverDoesNotWaitForLaggingFollower(t *testing.T) {
 	}
 }
 
+// Each handover cures the slowdown, so none delays the next.
+func TestConsecutiveSlowLeadersHandOverAlike(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	for index := range 3 {
+		leader := r.FindLeader()
+		restore := Slowdowns["delay"](r.Cluster, leader)
+		if !r.RunUntil(reactionTime, func() bool { return !leader.Health.IsLeader }) {
+			t.Fatalf("slow leader %d still leads after %v", index, reactionTime)
+		}
+		restore()
+		r.Run(6 * time.Second)
+	}
+}
+
 func TestHandoverEndsWhenSuccessorFallsBehind(t *testing.T) {
 	r := startRun(t, *firstSeed)
 	minority, observer := r.listMinority(), r.ListFollowers()[len(r.Members)/2]

@@ -77,6 +77,7 @@ func (m *leaderMonitor) tick(stagingTime time.Duration) {
 	now := m.Loop.Now()
 	seconds := max(now-m.tickTime, m.Config.TickInterval).Seconds()
 	m.ObserveLoad(float64(m.appliedBytes)/seconds, len(complaints) > 0)
+	m.ObserveComplaints(len(complaints) > 0, now)
 	m.ObserveDelivery(float64(m.deliveredBytes) / float64(max(len(m.network.Peers), 1)) / seconds)
 	m.appliedBytes, m.deliveredBytes, m.tickTime = 0, 0, now
 	switch {

@@ -153,6 +153,26 @@ func TestLargeCommitsPauseOnlyForSmallOnes(t *testing.T) {
 	}
 }
 
+func TestLeaderBackoffGrowsOnlyWhileEveryLeaderIsSlow(t *testing.T) {
+	const tick = 50 * time.Millisecond
+	// Each leader is slow from healthyTime after its election.
+	for healthyTime, expectedCount := range map[time.Duration]int{time.Second: 3, 6 * time.Second: 20} {
+		var leadership flow.Leadership
+		leadership.RecordMove(0)
+		handoverCount, electionTime := 0, time.Duration(0)
+		for now := tick; now <= 2*time.Minute; now += tick {
+			isSlow := now-electionTime >= healthyTime
+			if leadership.ObserveComplaints(isSlow, now); isSlow && leadership.ShouldHandOver(2, 3, now) {
+				leadership.RecordMove(now)
+				handoverCount, electionTime = handoverCount+1, now
+			}
+		}
+		if handoverCount != expectedCount {
+			t.Errorf("leaders that are slow after %v handed over %d times, expected %d", healthyTime, handoverCount, expectedCount)
+		}
+	}
+}
+
 func TestLeaderHandsOverOnlyWithoutAMajorityABurstOrARecentMove(t *testing.T) {
 	var leadership flow.Leadership
 	for range 1000 {

@@ -24,10 +24,25 @@ type Leadership struct {
 	recentLoad, usualLoad, recentDelivery float64
 	// catchUpTicks rises in each tick of a catch-up, and falls in each other one.
 	catchUpTicks int
+	// provenTime is when the leader will have had no complaint for minLeaderBackoff.
+	provenTime time.Duration
 }
 
 // RecordMove counts a change of leader, whatever its cause.
-func (l *Leadership) RecordMove(now time.Duration) { l.backoff.RecordMove(minLeaderBackoff, now) }
+func (l *Leadership) RecordMove(now time.Duration) {
+	l.backoff.RecordMove(minLeaderBackoff, now)
+	l.provenTime = now + minLeaderBackoff
+}
+
+// ObserveComplaints takes each tick. The backoff is for a load under which every leader is slow, so a leader that is not ends it.
+func (l *Leadership) ObserveComplaints(hasComplaint bool, now time.Duration) {
+	if now >= l.provenTime {
+		l.backoff = Backoff{}
+	}
+	if hasComplaint {
+		l.provenTime = now + minLeaderBackoff
+	}
+}
 
 // ObserveLoad takes the rate at which the log grew in the last tick. A load under which the leader is slow becomes the usual one only slowly.
 func (l *Leadership) ObserveLoad(bytesPerSecond float64, hasComplaint bool) {
