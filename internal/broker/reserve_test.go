@@ -2,6 +2,7 @@ package broker_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -75,6 +76,54 @@ func TestCommitKeepsItsBodyUntilItsReservation(t *testing.T) {
 		w.RunUntil(time.Second, func() bool { return len(member.commitBodies) > 0 })
 		if !slices.Equal(member.commitBodies, []string{string(commit.Body)}) {
 			t.Errorf("with a value of %d bytes, the member got %d commits, expected one with the client's body", valueBytes, len(member.commitBodies))
+		}
+	}
+}
+
+// Each leaf has one caller, which repeats a refused commit until its timeout, and then starts another.
+func TestManyBrokersGetTheWholeOfALowRate(t *testing.T) {
+	const rate, leafCount, duration, retryDelay = 4, 8, 30 * time.Second, 100 * time.Millisecond
+	for _, timeout := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second, 10 * time.Second} {
+		w, member, _ := startGrantedChain(t, broker.Config{})
+		limited := writableGrant
+		limited.Rate, member.answersCommits = rate, true
+		member.setGrants(limited)
+		type caller struct {
+			*testClient
+			openID             uint64
+			sendTime, deadline time.Duration
+		}
+		var callers []*caller
+		for index := range leafCount {
+			name := fmt.Sprint("leaf", index)
+			w.startBroker(name, broker.Config{}, "relay")
+			c := w.dial(name, event.Peer{Role: event.RoleLocal, UID: testUser})
+			c.conn.Send(c.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
+			callers = append(callers, &caller{testClient: c})
+		}
+		for endTime := w.Now() + duration; w.Now() < endTime; w.Run(time.Millisecond) {
+			for index, c := range callers {
+				if c.frames[c.openID] != nil && c.openID != 0 {
+					if err := c.receive(c.openID, &wire.CommitReply{}); err == nil {
+						c.deadline = 0
+					} else {
+						c.sendTime = min(w.Now()+retryDelay, c.deadline)
+					}
+					c.openID = 0
+				}
+				if c.openID != 0 || w.Now() < c.sendTime {
+					continue
+				}
+				if w.Now() >= c.deadline {
+					c.deadline = w.Now() + timeout
+				}
+				commit := buildWrite(kv.OperationPut, fmt.Sprint("own/", index, "/", c.lastID))
+				commit.Timeout = c.deadline - w.Now()
+				c.openID = c.send(commit)
+			}
+		}
+		if expected := int(rate * duration / time.Second); member.commitCount < expected*9/10 {
+			t.Errorf("with a timeout of %s, %d commits were admitted, expected about %d", timeout, member.commitCount, expected)
 		}
 	}
 }

@@ -137,7 +137,7 @@ func (l *rateLimiter) reserveCommits(policy *kv.Policy, message *wire.Reserve, n
 	if lowest == nil {
 		return &wire.ReserveReply{Count: message.Count}
 	}
-	count, delay := lowest.Reserve(int(message.Count), interval, message.RoundTrip, startTime, now)
+	count, delay := lowest.Reserve(int(message.Count), interval, message.RoundTrip, message.MaxDelay, startTime, now)
 	if message.IsForwarded {
 		for _, grant := range limited {
 			l.openLimit(grant, now).Admit(count, computeInterval(grant), now)

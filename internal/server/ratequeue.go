@@ -63,7 +63,9 @@ type rateQueue struct {
 	prefixes             []string  // wire.Reserve.Prefixes
 	commits              list.List // of *queuedCommit
 	callCount, byteCount int
-	timer                event.Timer
+	// lastSendTime is the latest that a commit in the queue has had.
+	lastSendTime time.Duration
+	timer        event.Timer
 	// next is requested once current has started, and not before requestTime.
 	current, next          reservation
 	isRequestOpen          bool
@@ -146,6 +148,7 @@ func (t *rateTable) enqueueCommit(r *Request, message *wire.Commit, resume func(
 	}
 	r.enterStage(stageQueue)
 	added.element, r.queue = queue.commits.PushBack(added), added
+	queue.lastSendTime = max(queue.lastSendTime, added.lastSendTime)
 	added.addToTotals(1)
 }
 
@@ -212,7 +215,8 @@ func (q *rateQueue) releaseCommits() {
 	if count := q.callCount - q.current.count; count > 0 && q.next.count == 0 && !q.isRequestOpen && now >= q.requestTime {
 		q.isRequestOpen, q.requestTime = true, now
 		t.reserver.Reserve(&wire.Reserve{
-			Timeout: reserveTimeout, User: q.key.user, Prefixes: q.prefixes, Count: uint32(count), RoundTrip: q.roundTrip, IsLarge: q.key.isLarge,
+			Timeout: reserveTimeout, User: q.key.user, Prefixes: q.prefixes, Count: uint32(count), IsLarge: q.key.isLarge,
+			RoundTrip: q.roundTrip, MaxDelay: max(q.lastSendTime-now-q.roundTrip, 0),
 		}, q.adoptReservation)
 	}
 }

@@ -19,6 +19,8 @@ type Reserve struct {
 	Count uint32
 	// RoundTrip is that of the previous Reserve, or zero. The reservation must last until the next one arrives.
 	RoundTrip time.Duration
+	// MaxDelay is when the last of the commits times out. A later reservation would stay unused.
+	MaxDelay time.Duration
 	// IsLarge is set for large commits. A member's child sets IsForwarded if they will pass through
 	// a follower, so that the leader counts them now.
 	IsLarge, IsForwarded bool
@@ -37,6 +39,7 @@ func (m *Reserve) Code(c *Codec) {
 	Slice(c, &m.Prefixes, kv.MaxCommitOperations*2, (*Codec).String)
 	Uint(c, &m.Count)
 	c.Duration(&m.RoundTrip)
+	c.Duration(&m.MaxDelay)
 	c.Bool(&m.IsLarge)
 	c.Bool(&m.IsForwarded)
 }

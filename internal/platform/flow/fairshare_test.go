@@ -136,7 +136,7 @@ func TestRateLimitSchedulesManyBrokersFairly(t *testing.T) {
 				limit.Admit(1, interval, now)
 				totalCount, admittedCounts[index] = totalCount+1, admittedCounts[index]+1
 			}
-			count, delay := limit.Reserve(100, interval, 0, 0, now)
+			count, delay := limit.Reserve(100, interval, 0, time.Minute, 0, now)
 			reservedCounts[index], wakeTimes[index] = count, now+delay
 		}
 	}

@@ -33,13 +33,16 @@ func (l *RateLimit) Admit(count int, interval, now time.Duration) {
 // GetStartTime returns the earliest time for a reservation. It leaves half of the burst for the jitter of the reserved commits.
 func (l *RateLimit) GetStartTime() time.Duration { return l.admitTime - RateBurst/2 }
 
-// Reserve schedules up to count commits, from delay on, and not before startTime. If reservedCount is zero, the caller asks again after delay.
-func (l *RateLimit) Reserve(count int, interval, roundTrip, startTime, now time.Duration) (reservedCount int, delay time.Duration) {
+// Reserve schedules up to count commits, from delay on, not before startTime and not after maxDelay.
+// If reservedCount is zero, the caller asks again after delay.
+func (l *RateLimit) Reserve(count int, interval, roundTrip, maxDelay, startTime, now time.Duration) (reservedCount int, delay time.Duration) {
 	delay = max(l.reserveTime, l.GetStartTime(), startTime, now) - now
 	// With a fixed bound, the brokers whose turns have just ended would take every opening.
 	l.lotteryTicket += 40503 // 2^16 divided by the golden ratio
 	if delay > MaxReservationDelay-MaxReservationDelay/2*time.Duration(l.lotteryTicket)>>16 {
 		return 0, MaxReservationDelay / 2
+	} else if delay > maxDelay {
+		return 0, max(delay-maxDelay, minReservationLength)
 	}
 	reservedCount = min(count, max(int(min(minReservationLength+2*roundTrip, maxReservationLength)/interval), 1))
 	l.reserveTime = now + delay + time.Duration(reservedCount)*interval
