@@ -20,7 +20,9 @@ enum call_kind {
   SMALL_LIST,
   LARGE_LIST,
   SMALL_COUNT,
-  LARGE_COUNT
+  LARGE_COUNT,
+  CHUNKED_LIST,
+  LARGE_GET
 };
 enum { ADDITION_COUNT = 1000, LARGE_KEY_COUNT = 10000 };
 
@@ -78,7 +80,9 @@ static rootcast_status make_call(enum call_kind kind, rootcast_result *result) {
     return rootcast_list_range(session, large_prefix, (rootcast_range){.limit = 20}, ROOTCAST_REVERSE, NULL, result);
   case LARGE_LIST: return rootcast_list_range(session, large_prefix, (rootcast_range){.limit = LARGE_KEY_COUNT}, 0, NULL, result);
   case SMALL_COUNT: return rootcast_count(session, small_prefix, (rootcast_range){0}, NULL, &key_count, NULL);
-  default: return rootcast_count(session, large_prefix, (rootcast_range){0}, NULL, &key_count, NULL);
+  case LARGE_COUNT: return rootcast_count(session, large_prefix, (rootcast_range){0}, NULL, &key_count, NULL);
+  case CHUNKED_LIST: return rootcast_list(session, rootcast_wrap_string("benchmark/chunked/"), 0, NULL, result);
+  default: return rootcast_get(session, rootcast_wrap_string("benchmark/value"), NULL, result);
   }
 }
 
@@ -92,7 +96,7 @@ int main(void) {
   large_prefix = rootcast_wrap_string("benchmark/large/");
   for (int index = 0; index < ADDITION_COUNT; index++)
     additions[index] = (rootcast_operation){.kind = ROOTCAST_ADD, .key = key, .delta = 1};
-  for (enum call_kind kind = GET; kind <= LARGE_COUNT; kind++) {
+  for (enum call_kind kind = GET; kind <= LARGE_GET; kind++) {
     double start_time = read_seconds(), call_count = 0;
     for (; read_seconds() - start_time < 1; call_count++) {
       rootcast_result result = {0};

@@ -1,6 +1,7 @@
 """Times the same calls through Go, C, Python and the command line. calls-go and calls.c have them in this order."""
 
 import functools
+import os
 import shlex
 import subprocess
 import time
@@ -12,6 +13,7 @@ from rootcast import Operation, Session
 
 KEY = "benchmark/calls/key"
 SMALL, LARGE, SPARE = "benchmark/small/", "benchmark/large/", "benchmark/spare/"
+CHUNKED, LARGE_VALUE_KEY = "benchmark/chunked/", "benchmark/value"
 LARGE_KEY_COUNT = 10_000
 
 
@@ -53,6 +55,8 @@ def build_calls(session: Session, value_path: Path) -> dict[str, tuple[Callable[
         ),
         "count, 1": (lambda: session.count(SMALL), [f"list {SMALL} --count"]),
         "count, 10,000": (lambda: session.count(LARGE), [f"list {LARGE} --count"]),
+        "list, 1,000 of 3 KB": (lambda: session.list(CHUNKED), [f"list {CHUNKED} --values"]),
+        "get, 16 MiB": (lambda: session.get(LARGE_VALUE_KEY), [f"get {LARGE_VALUE_KEY}"]),
     }
 
 
@@ -65,6 +69,8 @@ def compare_calls(cluster: Cluster, run_count: int) -> None:
     session, endpoint, directory = cluster.new_session(0), cluster.endpoints[0], Path(cluster.directory)
     keys = [KEY, SMALL + "0", *(f"{LARGE}{index:05}" for index in range(LARGE_KEY_COUNT))]
     session.commit(Operation.put(key, b"1" if key == KEY else b"x" * 64) for key in keys)
+    session.commit(Operation.put(f"{CHUNKED}{index:04}", os.urandom(1500).hex().encode()) for index in range(1000))
+    session.put(LARGE_VALUE_KEY, os.urandom(16 << 20))
     (directory / "value").write_bytes(b"x" * (1 << 20))
     calls = build_calls(session, directory / "value")
     c_program = compile_program(Path(__file__).resolve().with_name("calls.c"), directory)

@@ -80,7 +80,8 @@ static bool wait_for_socket(struct request *request, short events, int64_t until
 
 static struct buffer *begin_header(struct request *request, message_type type, uint64_t id, message_type reply_type) {
   struct buffer *output = &request->connection->output;
-  output->size = LENGTH_BYTES;
+  request->frame_offset = output->size;
+  append_raw(output, (const char[LENGTH_BYTES]){0}, LENGTH_BYTES);
   append_uint(output, type);
   append_uint(output, id);
   request->reply_type = reply_type;
@@ -88,20 +89,35 @@ static struct buffer *begin_header(struct request *request, message_type type, u
   return output;
 }
 
-struct buffer *begin_frame(struct request *request, message_type type, message_type reply_type) {
+static void finish_frame(const struct request *request) {
+  struct buffer *output = &request->connection->output;
+  uint32_t length = htole32(output->size - request->frame_offset - LENGTH_BYTES);
+  memcpy(output->data + request->frame_offset, &length, LENGTH_BYTES);
+}
+
+struct buffer *begin_pipelined_frame(struct request *request, message_type type, message_type reply_type, size_t frame_index) {
   // A broker remembers an arrival's ID for a while after its reply, so no request repeats one.
   struct connection *connection = request->connection;
   connection->request_id = MAX(connection->request_id, PROBE_ID) + 1;
+  if (frame_index > 0) {
+    finish_frame(request);
+  } else {
+    connection->output.size = 0;
+    request->first_id = connection->request_id;
+  }
   struct buffer *output = begin_header(request, type, connection->request_id, reply_type);
   append_uint(output, (request->timeout + MILLISECOND - 1) / MILLISECOND);
   return output;
 }
 
+struct buffer *begin_frame(struct request *request, message_type type, message_type reply_type) {
+  return begin_pipelined_frame(request, type, reply_type, 0);
+}
+
 bool send_frame(struct request *request) {
   struct connection *connection = request->connection;
   struct buffer *output = &connection->output;
-  uint32_t length = htole32(output->size - LENGTH_BYTES);
-  memcpy(output->data, &length, LENGTH_BYTES);
+  finish_frame(request);
   record_activity(request);
   for (size_t offset = 0; offset < output->size;) {
     ssize_t size = send(connection->socket, output->data + offset, output->size - offset, MSG_NOSIGNAL);
@@ -131,6 +147,8 @@ static uint64_t peek_frame_size(const struct connection *connection) {
 static bool handle_frame(struct request *request, struct decoder frame) {
   uint64_t type = take_uint(&frame), id = take_uint(&frame);
   if (id == PROBE_ID) return false;
+  bool is_expected_id = id >= request->first_id && id <= request->connection->request_id;
+  request->reply_index = id - request->first_id;
   request->status = ROOTCAST_OK;
   if (type == TYPE_ERROR) {
     uint64_t code = take_uint(&frame);
@@ -138,9 +156,9 @@ static bool handle_frame(struct request *request, struct decoder frame) {
     require_valid(&frame, code != ROOTCAST_OK && code <= UINT8_MAX);
     request->status = set_error((rootcast_status)code, "%.*s", (int)message.size, message.data);
     // Except in the handshake, an Error with ID 0 closes the connection and does not answer the request.
-    request->was_refused = !frame.has_failed && id == request->connection->request_id;
+    request->was_refused = !frame.has_failed && is_expected_id;
     if (!request->was_refused) abandon_attempt(request, last_error.message);
-  } else if (type != request->reply_type || id != request->connection->request_id) {
+  } else if (type != request->reply_type || !is_expected_id) {
     abandon_attempt(request, "the reply has an unexpected type or ID");
   }
   request->reply = frame;
@@ -193,6 +211,7 @@ bool exchange_frames(struct request *request) {
 
 static bool exchange_hello(struct request *request) {
   // The ID of Hello is the client's revision, and that of its reply is 0.
+  request->first_id = 0;
   struct buffer *hello = begin_header(request, TYPE_HELLO, REVISION, TYPE_WELCOME);
   append_uint(hello, PROTOCOL_VERSION);
   append_uint(hello, HELLO_REVISION_FLAGS);

@@ -205,6 +205,9 @@ struct request {
   struct connection *connection;
   int64_t start_time, timeout, activity_time, next_tick_time;
   int silent_tick_count;
+  size_t frame_offset; // of the last frame in the connection's output
+  uint64_t first_id;   // of the attempt's frames, whose IDs are consecutive
+  size_t reply_index;  // of the frame that reply answers
   message_type reply_type;
   bool was_sent, was_refused;
   struct decoder reply;
@@ -232,6 +235,8 @@ bool accept_reply(struct request *request, uint64_t version);
 bool dial_endpoint(struct request *request, struct endpoint *endpoint);
 // Encodes a request's header and its Timeout, and returns the buffer for its other fields.
 struct buffer *begin_frame(struct request *request, message_type type, message_type reply_type);
+// begin_frame for an attempt that sends several frames together, and then calls await_reply for each. Replies have any order.
+struct buffer *begin_pipelined_frame(struct request *request, message_type type, message_type reply_type, size_t frame_index);
 bool send_frame(struct request *request);
 // Returns true once request->status is the attempt's result, or false at the time until.
 bool await_reply(struct request *request, int64_t until);
@@ -303,7 +308,7 @@ struct items {
   rootcast_token snapshot;
   struct item *elements;
   size_t count, capacity;
-  // The progress of fetch_chunked_values: partial_value belongs to the item at fetched_count.
+  // The progress of fetch_chunked_values: partial_value belongs to the item at fetched_count. Later items may be complete.
   size_t fetched_count;
   struct buffer partial_value;
   int64_t pin_time;

@@ -1,7 +1,8 @@
 // The assembly of a read's result from items and their chunked values.
 #include "internal.h"
 
-enum { HASH_BYTES = 32 };
+// The requests of a batch fit in a socket's buffer, so its send needs no concurrent read.
+enum { HASH_BYTES = 32, MAX_BATCH_VALUES = 32 };
 
 void push_item(struct items *items, struct item item) {
   if (items->count == items->capacity) {
@@ -53,13 +54,26 @@ void take_item(struct decoder *decoder, rootcast_bytes key, bool has_value, stru
   push_item(items, (struct item){copy_entry(key, data, version), size});
 }
 
-static rootcast_status pin_snapshot(struct call *call, uint64_t version) {
+// Pins the snapshot of items after each TRANSFER_PIN_DELAY of their transfer.
+static rootcast_status renew_pin(struct call *call, struct items *items) {
+  if (items->pin_time == 0) items->pin_time = read_clock() + TRANSFER_PIN_DELAY;
+  if (read_clock() < items->pin_time) return ROOTCAST_OK;
   struct request request = {.call = call};
   while (start_attempt(&request)) {
-    append_uint(begin_frame(&request, TYPE_PIN, TYPE_PIN_REPLY), version);
+    append_uint(begin_frame(&request, TYPE_PIN, TYPE_PIN_REPLY), items->snapshot.version);
     exchange_frames(&request);
   }
+  if (request.status == ROOTCAST_OK) items->pin_time = read_clock() + TRANSFER_PIN_DELAY;
   return request.status;
+}
+
+static void append_value_request(struct request *request, size_t frame_index, uint64_t version, const struct item *item,
+                                 size_t offset) {
+  struct buffer *frame = begin_pipelined_frame(request, TYPE_READ_VALUE, TYPE_VALUE_REPLY, frame_index);
+  append_uint(frame, version);
+  append_bytes(frame, item->entry.key);
+  append_raw(frame, item->entry.value.data, HASH_BYTES);
+  append_uint(frame, offset);
 }
 
 // Appends the page at offset, which must have page_size bytes, to value.
@@ -67,11 +81,7 @@ static rootcast_status fetch_value_page(struct call *call, uint64_t version, con
                                         size_t page_size, struct buffer *value) {
   struct request request = {.call = call};
   while (start_attempt(&request)) {
-    struct buffer *frame = begin_frame(&request, TYPE_READ_VALUE, TYPE_VALUE_REPLY);
-    append_uint(frame, version);
-    append_bytes(frame, item->entry.key);
-    append_raw(frame, item->entry.value.data, HASH_BYTES);
-    append_uint(frame, offset);
+    append_value_request(&request, 0, version, item, offset);
     if (!exchange_frames(&request)) continue;
     rootcast_bytes page = take_bytes(&request.reply);
     require_valid(&request.reply, page.size == page_size);
@@ -90,29 +100,69 @@ rootcast_status fetch_chunk_hashes(struct call *call, uint64_t version, const st
 }
 
 rootcast_status fetch_value_suffix(struct call *call, struct items *items, const struct item *item, size_t start) {
-  if (items->pin_time == 0) items->pin_time = read_clock() + TRANSFER_PIN_DELAY;
   struct buffer *value = &items->partial_value;
   reserve_capacity(value, item->size - start + 1 + item->entry.key.size + 1); // for place_key
   for (size_t offset; (offset = start + value->size) < item->size;) {
-    if (read_clock() >= items->pin_time) {
-      RETURN_IF_ERROR(pin_snapshot(call, items->snapshot.version));
-      items->pin_time = read_clock() + TRANSFER_PIN_DELAY;
-    }
+    RETURN_IF_ERROR(renew_pin(call, items));
     size_t page_size = MIN(item->size - offset, VALUE_PAGE_BYTES);
     RETURN_IF_ERROR(fetch_value_page(call, items->snapshot.version, item, offset, page_size, value));
   }
   return ROOTCAST_OK;
 }
 
+static bool is_fetched(const struct item *item) { return item->entry.value.size == item->size; }
+
+static void replace_entry(struct item *item, rootcast_entry fetched) {
+  free_entry(item->entry);
+  item->entry = fetched;
+}
+
+// Makes one attempt to fetch the next values, which together have at most the size of one page.
+static void exchange_value_batch(struct request *request, struct items *items) {
+  struct item *batch[MAX_BATCH_VALUES];
+  size_t value_count = 0, value_bytes = 0;
+  for (size_t index = items->fetched_count; index < items->count && value_count < MAX_BATCH_VALUES; index++) {
+    struct item *item = &items->elements[index];
+    if (is_fetched(item)) continue;
+    if (value_bytes + item->size > VALUE_PAGE_BYTES) break;
+    value_bytes += item->size;
+    append_value_request(request, value_count, items->snapshot.version, item, 0);
+    batch[value_count++] = item;
+  }
+  reserve_capacity(&request->connection->input, value_bytes);
+  if (!send_frame(request)) return;
+  for (size_t pending_count = value_count; pending_count > 0; pending_count--) {
+    await_reply(request, NEVER);
+    if (request->status != ROOTCAST_OK) {
+      if (pending_count > 1) request->connection->is_reusable = false; // the next request would get the other replies
+      return;
+    }
+    struct item *item = batch[request->reply_index];
+    rootcast_bytes value = take_bytes(&request->reply);
+    require_valid(&request->reply, value.size == item->size && !is_fetched(item));
+    if (!accept_reply(request, items->snapshot.version)) {
+      request->connection->is_reusable = false;
+      return;
+    }
+    replace_entry(item, copy_entry(item->entry.key, value, item->entry.modified_version));
+  }
+}
+
 rootcast_status fetch_chunked_values(struct call *call, struct items *items) {
   for (struct buffer *value = &items->partial_value; items->fetched_count < items->count; items->fetched_count++) {
     struct item *item = &items->elements[items->fetched_count];
-    if (item->size <= MAX_INLINE_BYTES) continue;
-    RETURN_IF_ERROR(fetch_value_suffix(call, items, item, 0));
-    rootcast_entry fetched = place_key(value->data, value->size, item->entry.key, item->entry.modified_version);
-    free_entry(item->entry);
-    item->entry = fetched;
-    *value = (struct buffer){0};
+    if (is_fetched(item)) continue;
+    if (item->size > VALUE_PAGE_BYTES) {
+      RETURN_IF_ERROR(fetch_value_suffix(call, items, item, 0));
+      replace_entry(item, place_key(value->data, value->size, item->entry.key, item->entry.modified_version));
+      *value = (struct buffer){0};
+      continue;
+    }
+    RETURN_IF_ERROR(renew_pin(call, items));
+    struct request request = {.call = call};
+    // A failed attempt has left a value unfetched, so no batch is empty.
+    while (start_attempt(&request)) exchange_value_batch(&request, items);
+    RETURN_IF_ERROR(request.status);
   }
   return ROOTCAST_OK;
 }

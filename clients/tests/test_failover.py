@@ -52,8 +52,8 @@ def test_idle_client_commits_if_it_cannot_dial(cluster: Cluster, key: str, tmp_p
 
 
 def test_busy_call_is_canceled(slow_cluster: Cluster, prefix: str) -> None:
-    """Each of the 300 values takes over 100 ms, and interrupt_main interrupts no system call."""
-    operations = [rootcast.Operation.put(f"{prefix}{index}", b"%04d" % index * 1000) for index in range(300)]
+    """Each of the 300 batches of 32 values takes over 100 ms, and interrupt_main interrupts no system call."""
+    operations = [rootcast.Operation.put(f"{prefix}{index}", b"%04d" % index * 513) for index in range(300 * 32)]
     slow_cluster.new_session(0).commit(operations)
     session, start_time = slow_cluster.new_session(1), time.monotonic()
     # A process that a script starts in the background ignores SIGINT.

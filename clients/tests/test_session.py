@@ -1,4 +1,5 @@
 import contextlib
+import os
 import pickle
 import uuid
 from collections.abc import Callable
@@ -68,6 +69,15 @@ def test_largest_value_and_paged_listing(session: Session, peer: Session, prefix
     ]
     session.delete_prefix(prefix)
     assert session.list(prefix) == []
+
+
+def test_batches_of_chunked_values(session: Session, peer: Session, prefix: str) -> None:
+    """The cached values are answered first, so a batch's replies are out of order. Only the contents show a swap."""
+    sizes = [*[3000] * 70, 32, 512 << 10, 2048, 300_000, 300_000, (512 << 10) + 1, 2049]
+    expected = {f"{prefix}{index:03}".encode(): os.urandom(size) for index, size in enumerate(sizes)}
+    session.commit(Operation.put(key, value) for key, value in expected.items())
+    peer.get_many(list(expected)[1::3], Freshness.at_least(session.token))
+    assert {entry.key: entry.value for entry in peer.list(prefix)} == expected
 
 
 def test_key_wait(session: Session, peer: Session, key: str, executor: Executor) -> None:

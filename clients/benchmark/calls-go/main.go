@@ -45,8 +45,8 @@ func timeCalls() error {
 			}
 		}
 	}
-	listKeys := func(options ...client.ReadOption) {
-		for _, listErr := range session.List(ctx, largePrefix, options...) {
+	listKeys := func(prefix string, options ...client.ReadOption) {
+		for _, listErr := range session.List(ctx, prefix, options...) {
 			err = listErr
 		}
 	}
@@ -66,10 +66,12 @@ func timeCalls() error {
 				_, err = lock.Unlock(ctx)
 			}
 		},
-		func() { listKeys(client.Reverse(), client.Limit(20)) },
-		func() { listKeys(client.Limit(largeKeyCount)) },
+		func() { listKeys(largePrefix, client.Reverse(), client.Limit(20)) },
+		func() { listKeys(largePrefix, client.Limit(largeKeyCount)) },
 		func() { _, err = session.Count(ctx, smallPrefix) },
 		func() { _, err = session.Count(ctx, largePrefix) },
+		func() { listKeys("benchmark/chunked/") },
+		func() { _, err = session.Get(ctx, "benchmark/value") },
 	} {
 		startTime, callCount := time.Now(), 0.0
 		for ; time.Since(startTime) < time.Second; callCount++ {
