@@ -146,12 +146,8 @@ static PyObject *build_bytes(rootcast_bytes bytes) { return PyBytes_FromStringAn
 
 static PyObject *build_key(const rootcast_entry *entry) { return build_bytes(entry->key); }
 
-static PyObject *build_value(const rootcast_entry *entry) { return build_bytes(entry->value); }
-
-static PyObject *build_version(const rootcast_entry *entry) { return PyLong_FromUnsignedLongLong(entry->modified_version); }
-
 static PyObject *build_optional_value(const rootcast_entry *entry) {
-  return entry->modified_version != 0 ? build_value(entry) : Py_NewRef(Py_None);
+  return entry->modified_version != 0 ? build_bytes(entry->value) : Py_NewRef(Py_None);
 }
 
 static PyObject *build_column(const rootcast_result *result, PyObject *(*build_element)(const rootcast_entry *)) {
@@ -162,19 +158,39 @@ static PyObject *build_column(const rootcast_result *result, PyObject *(*build_e
   return elements;
 }
 
-// Converts and frees result. It has a list for each field, because a tuple for each entry would cost more than the call.
-static PyObject *build_result(rootcast_result *result) {
-  PyObject *keys = build_column(result, build_key);
-  PyObject *values = keys ? build_column(result, build_value) : NULL;
-  PyObject *versions = values ? build_column(result, build_version) : NULL;
-  PyObject *converted = Py_BuildValue("(KK)(NNN)O", result->snapshot.store, result->snapshot.version, keys, values, versions,
-                                      result->is_reset ? Py_True : Py_False);
+// The module's state.
+struct result_types {
+  PyObject *token, *entry;
+};
+
+// Calls tuple.__new__ with arguments, which it releases, because the constructor of a NamedTuple is a Python function.
+// The fields are immutable and have no cycle, so the garbage collector need not traverse the result.
+static PyObject *build_named_tuple(PyObject *type, PyObject *arguments) {
+  newfunc create_tuple = (newfunc)PyType_GetSlot(&PyTuple_Type, Py_tp_new);
+  PyObject *created = arguments ? create_tuple((PyTypeObject *)type, arguments, NULL) : NULL;
+  if (created) PyObject_GC_UnTrack(created);
+  Py_XDECREF(arguments);
+  return created;
+}
+
+// Converts the entries of result, and frees it.
+static PyObject *build_entries(PyObject *module, rootcast_result *result) {
+  const struct result_types *types = PyModule_GetState(module);
+  PyObject *snapshot = build_named_tuple(types->token, Py_BuildValue("(N)", build_token(result->snapshot)));
+  PyObject *entries = snapshot ? PyList_New(result->entry_count) : NULL;
+  for (size_t index = 0; entries && index < result->entry_count; index++) {
+    const rootcast_entry *entry = &result->entries[index];
+    PyObject *arguments =
+        Py_BuildValue("((NNKO))", build_bytes(entry->key), build_bytes(entry->value), entry->modified_version, snapshot);
+    if (!set_item(entries, index, build_named_tuple(types->entry, arguments))) Py_CLEAR(entries);
+  }
+  Py_XDECREF(snapshot);
   rootcast_free_result(result);
-  return converted;
+  return entries;
 }
 
 // Converts the values of result, and frees it.
-static PyObject *build_values(rootcast_result *result) {
+static PyObject *build_values(PyObject *Py_UNUSED(module), rootcast_result *result) {
   PyObject *values = build_column(result, build_optional_value);
   rootcast_free_result(result);
   return values;
@@ -182,12 +198,21 @@ static PyObject *build_values(rootcast_result *result) {
 
 // Functions
 
-#define DEFINE_FUNCTION(name) static PyObject *python_##name(PyObject *Py_UNUSED(module), PyObject *arguments)
+#define DEFINE_FUNCTION(name) static PyObject *python_##name(__attribute__((unused)) PyObject *module, PyObject *arguments)
 // Declares session and options, and parses them from the first two arguments.
 #define PARSE_CALL(format, ...) \
   rootcast_session *session; \
   rootcast_options options = {0}; \
   if (!PyArg_ParseTuple(arguments, "O&O&" format, convert_session, &session, convert_timeout, &options, __VA_ARGS__)) return NULL
+
+// Must precede every read. The types are never released.
+DEFINE_FUNCTION(set_result_types) {
+  struct result_types *types = PyModule_GetState(module);
+  if (!PyArg_ParseTuple(arguments, "O!O!", &PyType_Type, &types->token, &PyType_Type, &types->entry)) return NULL;
+  Py_INCREF(types->token);
+  Py_INCREF(types->entry);
+  return Py_NewRef(Py_None);
+}
 
 DEFINE_FUNCTION(set_cancellation_descriptor) {
   return PyArg_ParseTuple(arguments, "i", &cancellation_descriptor) ? Py_NewRef(Py_None) : NULL;
@@ -276,6 +301,15 @@ DEFINE_FUNCTION(commit) {
   return result_list ? Py_BuildValue("(KK)N", token.store, token.version, result_list) : NULL;
 }
 
+DEFINE_FUNCTION(add) {
+  rootcast_bytes key;
+  long long delta;
+  int64_t sum = 0;
+  PARSE_CALL("O&L", convert_key, &key, &delta);
+  RAISE_IF_ERROR(rootcast_add(session, key, delta, &options, &sum));
+  return PyLong_FromLongLong(sum);
+}
+
 DEFINE_FUNCTION(delete_key) {
   rootcast_bytes key;
   int64_t size = 0;
@@ -290,10 +324,10 @@ DEFINE_FUNCTION(get) {
   rootcast_result result = {0};
   PARSE_CALL("O&O&p", convert_freshness, &options, convert_key, &key, &should_wait);
   RAISE_IF_ERROR((should_wait ? rootcast_wait_for_key : rootcast_get)(session, key, &options, &result));
-  return build_result(&result);
+  return build_entries(module, &result);
 }
 
-static PyObject *read_keys(PyObject *arguments, PyObject *(*convert_result)(rootcast_result *)) {
+static PyObject *read_keys(PyObject *module, PyObject *arguments, PyObject *(*convert_result)(PyObject *, rootcast_result *)) {
   PyObject *key_tuple;
   PARSE_CALL("O&O!", convert_freshness, &options, &PyTuple_Type, &key_tuple);
   size_t key_count = PyTuple_Size(key_tuple);
@@ -305,12 +339,12 @@ static PyObject *read_keys(PyObject *arguments, PyObject *(*convert_result)(root
   rootcast_status status = ROOTCAST_OK;
   if (is_valid) RUN_WITHOUT_GIL(status = rootcast_get_many(session, keys, key_count, &options, &result));
   PyMem_Free(keys);
-  return is_valid && !raise_error(status) ? convert_result(&result) : NULL;
+  return is_valid && !raise_error(status) ? convert_result(module, &result) : NULL;
 }
 
-DEFINE_FUNCTION(get_many) { return read_keys(arguments, build_result); }
+DEFINE_FUNCTION(get_many) { return read_keys(module, arguments, build_entries); }
 
-DEFINE_FUNCTION(get_values) { return read_keys(arguments, build_values); }
+DEFINE_FUNCTION(get_values) { return read_keys(module, arguments, build_values); }
 
 DEFINE_FUNCTION(list_prefix) {
   rootcast_bytes prefix;
@@ -321,7 +355,7 @@ DEFINE_FUNCTION(list_prefix) {
              &range.end, convert_uint64, &range.limit, &is_one_level, &is_keys_only, &is_reverse);
   unsigned flags = is_one_level * ROOTCAST_ONE_LEVEL | is_keys_only * ROOTCAST_KEYS_ONLY | is_reverse * ROOTCAST_REVERSE;
   RAISE_IF_ERROR(rootcast_list_range(session, prefix, range, flags, &options, &result));
-  return build_result(&result);
+  return build_entries(module, &result);
 }
 
 DEFINE_FUNCTION(count_keys) {
@@ -358,7 +392,7 @@ DEFINE_FUNCTION(allgather) {
   rootcast_result result;
   PARSE_CALL("O&iiO&", convert_key, &name, &rank, &size, convert_key, &value);
   RAISE_IF_ERROR(rootcast_allgather(session, name, rank, size, value, &options, &result));
-  return build_values(&result);
+  return build_values(module, &result);
 }
 
 DEFINE_FUNCTION(open_watch) {
@@ -396,7 +430,9 @@ DEFINE_FUNCTION(read_stream) {
   void *stream = PyCapsule_GetPointer(handle, is_watch ? WATCH : FOLLOWER);
   if (!stream) return NULL;
   RAISE_IF_ERROR(is_watch ? rootcast_read_watch(stream, &options, &result) : rootcast_read_follower(stream, &options, &result));
-  return build_result(&result);
+  rootcast_token snapshot = result.snapshot;
+  PyObject *is_reset = result.is_reset ? Py_True : Py_False;
+  return Py_BuildValue("(KK)NO", snapshot.store, snapshot.version, build_entries(module, &result), is_reset);
 }
 
 DEFINE_FUNCTION(grant_lease) {
@@ -454,6 +490,7 @@ static PyMethodDef functions[] = {LIST_FUNCTION(dial),
                                   LIST_FUNCTION(parse_token),
                                   LIST_FUNCTION(observe),
                                   LIST_FUNCTION(commit),
+                                  LIST_FUNCTION(add),
                                   LIST_FUNCTION(get),
                                   LIST_FUNCTION(get_many),
                                   LIST_FUNCTION(get_values),
@@ -473,9 +510,11 @@ static PyMethodDef functions[] = {LIST_FUNCTION(dial),
                                   LIST_FUNCTION(follow),
                                   LIST_FUNCTION(follow_sequence),
                                   LIST_FUNCTION(set_cancellation_descriptor),
+                                  LIST_FUNCTION(set_result_types),
                                   {0}};
 
 PyMODINIT_FUNC PyInit__native(void) {
-  static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "rootcast._native", .m_methods = functions};
+  static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "rootcast._native", .m_size = sizeof(struct result_types),
+                                   .m_methods = functions};
   return PyModuleDef_Init(&definition);
 }

@@ -119,7 +119,7 @@ def test_concurrent_read_of_watch_is_refused(session: Session, key: str, executo
     errors: list[BaseException | None] = []
 
     def read_in_other_thread(frame: FrameType, event: str, _: object) -> None:
-        if event == "call" and frame.f_code.co_name == "build_entries":
+        if event == "call" and frame.f_code.co_name == "_build_element":
             errors.append(executor.submit(watch.read_batch, 1).exception())
 
     sys.setprofile(read_in_other_thread)

@@ -14,6 +14,7 @@ from ._results import call_once
 from ._token import Token
 from ._types import (
     INT32_RANGE,
+    INT64_RANGE,
     SESSION,
     CommitResult,
     Condition,
@@ -23,7 +24,6 @@ from ._types import (
     Operation,
     Transfer,
     Value,
-    build_entries,
     convert_integer,
     convert_lease_id,
     convert_ttl,
@@ -117,7 +117,8 @@ class Session:
 
     def add(self, key: Key, delta: int, *, timeout: float | None = None) -> int:
         """Commit one Operation.add, and return the sum."""
-        return self.commit([Operation.add(key, delta)], timeout=timeout).sums[0]
+        delta = convert_integer("delta", delta, INT64_RANGE)
+        return _native.add(self._handle, self._select_timeout(timeout), key, delta)
 
     def append(self, key: Key, value: Value, *, timeout: float | None = None) -> Token:
         """Commit one Operation.append."""
@@ -164,15 +165,13 @@ class Session:
 
     def get(self, key: Key, freshness: Freshness = SESSION, *, timeout: float | None = None) -> Entry:
         """Read key, or raise NotFoundError."""
-        return build_entries(_native.get(self._handle, self._select_timeout(timeout), freshness, key, False))[0]
+        return _native.get(self._handle, self._select_timeout(timeout), freshness, key, False)[0]
 
     def get_many(
         self, keys: Iterable[Key], freshness: Freshness = SESSION, *, timeout: float | None = None
     ) -> builtins.list[Entry]:
         """Return an entry for each key, from one snapshot. See Entry.found."""
-        return build_entries(
-            _native.get_many(self._handle, self._select_timeout(timeout), freshness, _convert_keys(keys))
-        )
+        return _native.get_many(self._handle, self._select_timeout(timeout), freshness, _convert_keys(keys))
 
     def get_values(
         self, keys: Iterable[Key], freshness: Freshness = SESSION, *, timeout: float | None = None
@@ -198,9 +197,7 @@ class Session:
         start and end are whole keys. end is excluded, also with reverse. limit bounds the number of entries.
         """
         timeout, key_range = self._select_timeout(timeout), _convert_range(start, end, limit)
-        return build_entries(
-            _native.list_prefix(self._handle, timeout, freshness, prefix, key_range, one_level, keys_only, reverse)
-        )
+        return _native.list_prefix(self._handle, timeout, freshness, prefix, key_range, one_level, keys_only, reverse)
 
     def count(
         self,
@@ -218,7 +215,7 @@ class Session:
 
     def wait_for_key(self, key: Key, freshness: Freshness = SESSION, *, timeout: float | None = None) -> Entry:
         """Read key once it is present."""
-        return build_entries(_native.get(self._handle, self._select_timeout(timeout), freshness, key, True))[0]
+        return _native.get(self._handle, self._select_timeout(timeout), freshness, key, True)[0]
 
     def wait_for_version(self, token: Token | str, *, timeout: float | None = None) -> None:
         """Wait until the broker has a snapshot at least as new as token."""

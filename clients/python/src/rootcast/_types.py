@@ -1,6 +1,5 @@
 """The arguments and results of calls. The numbers of modes and kinds are those of rootcast.h."""
 
-import itertools
 import math
 import operator
 from collections.abc import Sequence
@@ -14,7 +13,7 @@ Key: TypeAlias = str | bytes
 Value: TypeAlias = bytes | bytearray | memoryview
 
 INT32_RANGE = range(-(2**31), 2**31)
-_INT64_RANGE = range(-(2**63), 2**63)
+INT64_RANGE = range(-(2**63), 2**63)
 _UINT64_RANGE = range(2**64)
 _ALL_KEYS = 2**31 - 1
 
@@ -49,7 +48,7 @@ def _convert_to_milliseconds(name: str, seconds: float) -> float:
     if not hasattr(seconds, "__float__"):
         raise TypeError(f"{name} has type {type(seconds)}: expected a number of seconds")
     milliseconds = float(seconds) * 1000
-    if not abs(milliseconds) < _INT64_RANGE.stop:
+    if not abs(milliseconds) < INT64_RANGE.stop:
         raise InvalidArgumentError(f"{name} is {seconds}: expected a number of seconds below 2**63 ms")
     return milliseconds
 
@@ -168,7 +167,7 @@ class Operation(NamedTuple):
 
         An existing key raises KeyExistsError unless overwrite is set. A key keeps its lifetime unless one is given.
         """
-        limit = _ALL_KEYS if limit is None else convert_integer("limit", limit, _INT64_RANGE)
+        limit = _ALL_KEYS if limit is None else convert_integer("limit", limit, INT64_RANGE)
         operation = Operation.put(source, _encode_key(destination), lease_id=lease_id, ttl=ttl)
         return operation._replace(kind=14 if overwrite else 13, delta=limit)
 
@@ -203,7 +202,7 @@ class Operation(NamedTuple):
     @staticmethod
     def add(key: Key, delta: int) -> "Operation":
         """Add delta to a decimal value. An absent key counts as 0."""
-        return Operation(5, key, delta=convert_integer("delta", delta, _INT64_RANGE))
+        return Operation(5, key, delta=convert_integer("delta", delta, INT64_RANGE))
 
     @staticmethod
     def append(key: Key, value: Value) -> "Operation":
@@ -243,7 +242,4 @@ class Entry(NamedTuple):
         return self.modified_version != 0
 
 
-def build_entries(result: "_native.Result") -> list[Entry]:
-    # Entry(...) would run a Python function for each entry.
-    fields = zip(*result[1], itertools.repeat(Token(*result[0])), strict=False)
-    return list(map(tuple.__new__, itertools.repeat(Entry), fields))
+_native.set_result_types(Token, Entry)

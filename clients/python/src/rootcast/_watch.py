@@ -9,7 +9,7 @@ from . import _native
 from ._errors import InvalidArgumentError
 from ._results import call_once
 from ._token import Token
-from ._types import Entry, build_entries
+from ._types import Entry
 
 _Element = TypeVar("_Element")
 
@@ -62,7 +62,7 @@ class Watch(Stream[WatchBatch]):
     """Yields batches in version order, across reconnects. It may skip intermediate values, but never the last."""
 
     def _build_element(self, result: "_native.Result", index: int) -> tuple[WatchBatch, bool]:
-        return WatchBatch(Token(*result[0]), build_entries(result), result[2]), True
+        return WatchBatch(Token(*result[0]), result[1], result[2]), True
 
     read_batch = Stream[WatchBatch]._read_element
 
@@ -71,7 +71,7 @@ class Follower(Stream[Entry]):
     """Yields the parts of an appended value, or sequential keys, without a gap or a repetition, across reconnects."""
 
     def _build_element(self, result: "_native.Result", index: int) -> tuple[Entry, bool]:
-        snapshot, (keys, values, versions), _ = result
-        return Entry(keys[index], values[index], versions[index], Token(*snapshot)), index + 1 == len(keys)
+        entries = result[1]
+        return entries[index], index + 1 == len(entries)
 
     read_entry = Stream[Entry]._read_element
