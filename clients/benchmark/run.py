@@ -34,6 +34,13 @@ def broadcast_id(store: dist.Store, rank: int, size: int) -> None:
     barrier(store, size, "started", TIMEOUT.seconds)
 
 
+def join_group(store: dist.Store, rank: int, size: int) -> None:
+    """broadcast_id after the agreement on a new prefix that init_method="rootcast://" makes. A TCPStore needs none."""
+    if isinstance(store, rootcast.torch.Store):
+        store = rootcast.torch.Store(store._agree_on_group_prefix(rank, size), store._client, TIMEOUT)
+    broadcast_id(store, rank, size)
+
+
 def gather_addresses(store: dist.Store, rank: int, size: int) -> None:
     """Every rank publishes 64 bytes and reads those of all, with PyTorch's own function."""
     addresses = synchronize(store, b"%064d" % rank, rank, size, "address/", TIMEOUT.seconds)
@@ -132,7 +139,7 @@ def compare_allgather(cluster: Cluster, size: int, process_count: int) -> None:
 
 
 def run_benchmark() -> None:
-    patterns = {"broadcast": broadcast_id, "gather": gather_addresses}
+    patterns = {"broadcast": broadcast_id, "group": join_group, "gather": gather_addresses}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="+", choices=["calls", "allgather", *patterns])
     parser.add_argument("--ranks", nargs="+", type=int, default=[64, 1024, 4096])

@@ -308,6 +308,31 @@ def test_rendezvous_repeats_after_release_by_dead_rank(
     assert stores[1]._agree_on_group_prefix(1, 2) == first_result.result()
 
 
+@pytest.mark.parametrize("is_abort_first", [True, False])
+def test_ranks_agree_if_one_misses_the_confirmation(
+    cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch, executor: Executor, is_abort_first: bool
+) -> None:
+    """Rank 0 misses its release from the first confirmation, which rank 1 gets."""
+    stores = [Store(prefix, cluster.endpoints[0], timedelta(seconds=60)) for _ in range(2)]
+    versions, barriers = [], [store._session.barrier for store in stores]
+
+    def pass_barrier(name: str, rank: int, size: int, timeout: float) -> rootcast.Token:
+        token = barriers[rank](name, rank, size, timeout=timeout)
+        if rank == 0:
+            versions.append(token.version)
+        if name == f"{prefix}groups/2/{versions[0] if versions else 0}":
+            if rank == is_abort_first:
+                stores[rank]._session.wait_for_key(name + (".aborted" if is_abort_first else ".confirmed"))
+            if rank == 0:
+                raise rootcast.UnavailableError("the broker does not answer")
+        return token
+
+    for store in stores:
+        monkeypatch.setattr(store._session, "barrier", pass_barrier)
+    prefixes = list(executor.map(Store._agree_on_group_prefix, stores, range(2), [2, 2]))
+    assert prefixes == [f"{prefix}groups/2/{versions[2 if is_abort_first else 0]}/"] * 2
+
+
 def test_pytorch_check_of_python_stores(cluster: Cluster, prefix: str) -> None:
     store = Store(prefix, cluster.endpoints[0])
     dist._test_python_store(store)

@@ -32,13 +32,17 @@ def parse_length(value: bytes | None) -> int:
     return int(value or 0)
 
 
+def format_length_key(store_prefix: bytes, name: bytes) -> bytes:
+    # With a digest of fixed size, any name fits, and no queue's keys start with another's prefix.
+    return store_prefix + QUEUE_MARKER + hashlib.blake2b(name, digest_size=16).hexdigest().encode()
+
+
 class Queue:
     """One sequential key for each element, and their number. No push or pop conflicts with another."""
 
     def __init__(self, session: Session, store_prefix: bytes, name: bytes) -> None:
         self._session = session
-        # With a digest of fixed size, any name fits, and no queue's keys start with another's prefix.
-        self.length_key = store_prefix + QUEUE_MARKER + hashlib.blake2b(name, digest_size=16).hexdigest().encode()
+        self.length_key = format_length_key(store_prefix, name)
         # The prefixes have one length, so that a pop fits in a full quota. Sequential names never repeat.
         self._element_prefix, self._claimed_prefix = self.length_key + b"/q/", self.length_key + b"/c/"
 

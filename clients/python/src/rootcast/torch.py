@@ -7,14 +7,22 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import timedelta
-from typing import ParamSpec, TypeVar
+from typing import ParamSpec, TypeVar, cast
 from urllib.parse import parse_qsl, urlparse
 
 import torch.distributed as dist
 
 from ._errors import BarrierAbortedError, ConditionFailedError, Error, InvalidArgumentError, RetryableError
 from ._session import Client
-from ._torch_queue import MIN_REQUEST_SECONDS, QUEUE_MARKER, Queue, get_remaining_seconds, is_queue_key, parse_length
+from ._torch_queue import (
+    MIN_REQUEST_SECONDS,
+    QUEUE_MARKER,
+    Queue,
+    format_length_key,
+    get_remaining_seconds,
+    is_queue_key,
+    parse_length,
+)
 from ._types import LATEST, Condition, Freshness, Key, Operation
 
 PREFIX_VARIABLE = "ROOTCAST_TORCH_PREFIX"
@@ -61,14 +69,12 @@ def _encode_value(value: str | bytes) -> bytes:
     return value.encode() if isinstance(value, str) else value
 
 
-def _convert_keys(keys: Iterable[Key]) -> list[Key]:
-    if isinstance(keys, Key):
-        raise TypeError(f"keys is {keys!r}: expected a list of keys")
-    return list(keys)
-
-
 def _convert_timeout(timeout: timedelta) -> float:
     return timeout.total_seconds() or math.inf  # zero is PyTorch's "no timeout"
+
+
+def _build_wait_error(full_key: bytes, seconds: float, cause: RetryableError) -> dist.DistStoreError:
+    return dist.DistStoreError(f"wait timeout after {seconds:g} s for key {full_key!r}: {cause}")
 
 
 def _raise_if_expired(deadline: float, seconds: float) -> None:
@@ -90,7 +96,7 @@ class Store(dist.Store):
             )
         super().__init__()
         self.set_timeout(timeout)
-        self.prefix = prefix
+        self.prefix, self._encoded_prefix = prefix, prefix.encode()
         if endpoint is None:
             endpoint = os.environ.get("ROOTCAST_ENDPOINT")
         self._client = endpoint if isinstance(endpoint, Client) else _get_shared_client(endpoint, self._get_seconds())
@@ -112,14 +118,26 @@ class Store(dist.Store):
             return False
         return True
 
+    def _encode_keys(self, keys: Iterable[Key]) -> list[bytes]:
+        if isinstance(keys, Key):
+            raise TypeError(f"keys is {keys!r}: expected a list of keys")
+        return [self._encoded_prefix + key.encode() if isinstance(key, str) else self._encode_key(key) for key in keys]
+
     def _encode_key(self, key: Key) -> bytes:
-        encoded = _encode_value(key)
-        if is_queue_key(encoded):
+        if isinstance(key, str):
+            return self._encoded_prefix + key.encode()
+        if is_queue_key(key):
             raise InvalidArgumentError(f"key is {key!r}: components that start with {QUEUE_MARKER!r} are reserved")
-        return self.prefix.encode() + encoded
+        return self._encoded_prefix + key
+
+    def _format_length_keys(self, full_keys: list[bytes]) -> list[bytes]:
+        """Return the length key of each key's queue, or none if the store's prefix is too long for queues."""
+        prefix = self._encoded_prefix
+        length_keys = [format_length_key(prefix, key.removeprefix(prefix)) for key in full_keys]
+        return length_keys if length_keys and len(length_keys[0]) <= _MAX_KEY_BYTES else []
 
     def _get_queue(self, key: Key) -> Queue:
-        return Queue(self._session, self.prefix.encode(), _encode_value(key))
+        return Queue(self._session, self._encoded_prefix, _encode_value(key))
 
     def _read_full_keys(self, full_keys: Sequence[bytes], seconds: float) -> list[bytes | None]:
         values = []
@@ -152,25 +170,25 @@ class Store(dist.Store):
         return self._session.get(length_key, timeout=max(seconds, MIN_REQUEST_SECONDS)).modified_version > start_version
 
     def _read_values(
-        self, keys: Sequence[Key], seconds: float, *, queues_since: float | None = None, is_atomic: bool = False
+        self,
+        full_keys: list[bytes],
+        length_keys: list[bytes],
+        seconds: float,
+        *,
+        queues_since: float = math.inf,
+        is_atomic: bool = False,
     ) -> list[bytes | None]:
-        """With queues_since, an absent key has the value b"" if _was_queue_used since that version."""
-        length_keys = {
-            index: length_key
-            for index, key in enumerate([] if queues_since is None else keys)
-            if len(length_key := self._get_queue(key).length_key) <= _MAX_KEY_BYTES
-        }
-        read_keys = self._read_snapshot if is_atomic else self._read_full_keys
-        values = read_keys([*map(self._encode_key, keys), *length_keys.values()], seconds)
-        for (index, length_key), length in zip(length_keys.items(), values[len(keys) :], strict=True):
-            if values[index] is None and self._was_queue_used(length_key, length, queues_since or 0, seconds):
+        """With length_keys, an absent key has the value b"" if _was_queue_used since the version queues_since."""
+        values = (self._read_snapshot if is_atomic else self._read_full_keys)(full_keys + length_keys, seconds)
+        for index, length_key in enumerate(length_keys):
+            length = values[len(full_keys) + index]
+            if values[index] is None and self._was_queue_used(length_key, length, queues_since, seconds):
                 values[index] = b""
-        return values[: len(keys)]
+        return values[: len(full_keys)]
 
-    def _wait_for_value(self, key: Key, deadline: float, *, queues_since: float | None) -> bytes:
-        """Poll only the broker, and only for key: thousands of ranks may wait for thousands of keys."""
-        full_key, length_key = self._encode_key(key), self._get_queue(key).length_key
-        if queues_since is None or len(length_key) > _MAX_KEY_BYTES:
+    def _wait_for_value(self, full_key: bytes, length_key: bytes | None, deadline: float, queues_since: float) -> bytes:
+        """Poll only the broker, and only for full_key: thousands of ranks may wait for thousands of keys."""
+        if length_key is None:
             return self._session.wait_for_key(full_key, timeout=get_remaining_seconds(deadline)).value
         while True:
             remaining = get_remaining_seconds(deadline)
@@ -186,24 +204,31 @@ class Store(dist.Store):
 
     def _fill_missing_values(
         self,
-        keys: Sequence[Key],
+        full_keys: list[bytes],
+        length_keys: list[bytes],
         values: list[bytes | None],
         deadline: float,
         seconds: float,
-        *,
-        queues_since: float | None,
     ) -> None:
         """Wait for each key whose element of values is None, and store its value there."""
+        # As in a TCPStore, a push from now on counts even if its element is popped before the next poll.
+        version = self._session.token.version
         while missing := [index for index, value in enumerate(values) if value is None]:
             # Later keys tend to be written later, so few waits are needed.
             last_index = missing.pop()
+            length_key = length_keys[last_index] if length_keys else None
             try:
-                values[last_index] = self._wait_for_value(keys[last_index], deadline, queues_since=queues_since)
+                values[last_index] = self._wait_for_value(full_keys[last_index], length_key, deadline, version)
             except RetryableError as error:
-                key = self._encode_key(keys[last_index])
-                raise dist.DistStoreError(f"wait timeout after {seconds:g} s for key {key!r}: {error}") from error
-            missing_keys = [keys[index] for index in missing]
-            new_values = self._read_values(missing_keys, deadline - time.monotonic(), queues_since=queues_since)
+                raise _build_wait_error(full_keys[last_index], seconds, error) from error
+            if not missing:
+                return
+            new_values = self._read_values(
+                [full_keys[index] for index in missing],
+                length_keys and [length_keys[index] for index in missing],
+                deadline - time.monotonic(),
+                queues_since=version,
+            )
             for index, value in zip(missing, new_values, strict=True):
                 values[index] = value
 
@@ -219,38 +244,46 @@ class Store(dist.Store):
         if operations := [Operation.put(self._encode_key(key), _encode_value(value)) for key, value in pairs]:
             self._session.commit(operations, timeout=self._get_seconds())
 
+    @_translate_errors
     def get(self, key: Key) -> bytes:
-        return self.multi_get([key])[0]
+        # With a shorter timeout, the read of a present key needs more time than the wait for an absent one.
+        if (seconds := self._get_seconds()) < MIN_REQUEST_SECONDS:
+            return self.multi_get([key])[0]
+        full_key = self._encode_key(key)
+        try:
+            return self._session.wait_for_key(full_key, LATEST, timeout=seconds).value
+        except RetryableError as error:
+            raise _build_wait_error(full_key, seconds, error) from error
 
     @_translate_errors
     def multi_get(self, keys: Iterable[Key]) -> list[bytes]:
         """Wait until one snapshot has all keys, and return their values in it."""
-        keys, seconds = _convert_keys(keys), self._get_seconds()
+        full_keys, seconds = self._encode_keys(keys), self._get_seconds()
         deadline = time.monotonic() + seconds
-        values = self._read_values(keys, seconds)
-        is_complete = len(keys) <= _MAX_READ_KEYS and None not in values
+        values = self._read_full_keys(full_keys, seconds)
+        is_complete = len(full_keys) <= _MAX_READ_KEYS and None not in values
         while not is_complete:
-            self._fill_missing_values(keys, values, deadline, seconds, queues_since=None)
-            if len(keys) > 1:
-                values = self._read_values(keys, deadline - time.monotonic(), is_atomic=True)
+            self._fill_missing_values(full_keys, [], values, deadline, seconds)
+            if len(full_keys) > 1:
+                values = self._read_snapshot(full_keys, deadline - time.monotonic())
             if not (is_complete := None not in values):
                 _raise_if_expired(deadline, seconds)
-        return [value for value in values if value is not None]
+        return cast(list[bytes], values)
 
     @_translate_errors
     def wait(self, keys: Iterable[Key], timeout: timedelta | None = None) -> None:
-        keys = _convert_keys(keys)
+        full_keys = self._encode_keys(keys)
         seconds = self._get_seconds() if timeout is None else _convert_timeout(timeout)
-        deadline = time.monotonic() + seconds
-        values = self._read_values(keys, seconds, queues_since=math.inf)
-        # As in a TCPStore, a push from now on counts even if its element is popped before the next poll.
-        self._fill_missing_values(keys, values, deadline, seconds, queues_since=self._session.token.version)
+        deadline, length_keys = time.monotonic() + seconds, self._format_length_keys(full_keys)
+        values = self._read_values(full_keys, length_keys, seconds)
+        self._fill_missing_values(full_keys, length_keys, values, deadline, seconds)
 
     @_translate_errors
     def check(self, keys: Iterable[Key]) -> bool:
-        keys = _convert_keys(keys)
-        read_values = functools.partial(self._read_values, keys, self._get_seconds(), queues_since=math.inf)
-        is_one_batch = 2 * len(keys) <= _MAX_READ_KEYS  # each key also has a queue
+        full_keys = self._encode_keys(keys)
+        length_keys = self._format_length_keys(full_keys)
+        read_values = functools.partial(self._read_values, full_keys, length_keys, self._get_seconds())
+        is_one_batch = len(full_keys) + len(length_keys) <= _MAX_READ_KEYS
         return None not in read_values() and (is_one_batch or None not in read_values(is_atomic=True))
 
     @_translate_errors
@@ -272,7 +305,7 @@ class Store(dist.Store):
             condition = Condition.absent(full_key) if current is None else Condition.value_equals(full_key, expected)
             if self._commit_if(condition, Operation.put(full_key, desired)):
                 return desired
-            [current] = self._read_values([key], self._get_seconds())
+            [current] = self._read_full_keys([full_key], self._get_seconds())
         return expected if current is None else current
 
     @_translate_errors
@@ -281,7 +314,7 @@ class Store(dist.Store):
 
     def _list_value_keys(self) -> list[bytes]:
         entries = self._session.list(self.prefix, LATEST, keys_only=True, timeout=self._get_seconds())
-        keys = [entry.key.removeprefix(self.prefix.encode()) for entry in entries]
+        keys = [entry.key.removeprefix(self._encoded_prefix) for entry in entries]
         return [key for key in keys if not is_queue_key(key)]
 
     @_translate_errors
@@ -343,15 +376,20 @@ class Store(dist.Store):
         name, deadline = f"groups/{world_size}", time.monotonic() + self._get_seconds()
         while True:
             token = self._session.barrier(self.prefix + name, rank, world_size, timeout=get_remaining_seconds(deadline))
-            group_name, outcome = f"{name}/{token.version}", b"confirmed"
+            group_name, is_confirmed = f"{self.prefix}{name}/{token.version}", True
             seconds = min(get_remaining_seconds(deadline), _CONFIRMATION_SECONDS)
             try:
-                self._session.barrier(self.prefix + group_name, rank, world_size, timeout=seconds)
+                self._session.barrier(group_name, rank, world_size, timeout=seconds)
             except (BarrierAbortedError, RetryableError):
-                outcome = b"aborted"
+                is_confirmed = False
             # One rank can time out while the others are released, so the first outcome stored holds for all.
-            if self.compare_set(group_name, b"", outcome) == b"confirmed":
-                return f"{self.prefix}{group_name}/"
+            # With a key for each outcome, the commit's result tells which that was.
+            keys = f"{group_name}.aborted", f"{group_name}.confirmed"
+            is_stored = self._commit_if(
+                Condition.absent(keys[not is_confirmed]), Operation.put(keys[is_confirmed], b"")
+            )
+            if is_stored == is_confirmed:
+                return group_name + "/"
 
     def clone(self) -> "Store":
         return Store(self.prefix, self._client, self._get_timeout())
