@@ -1,10 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -53,7 +53,7 @@ func (s *Session) Lock(ctx context.Context, name string, lease *Lease) (*Lock, e
 		}()
 		return nil, lock.explainFailure(ctx, waiting.Err())
 	}
-	if err := lock.waitForTurn(waiting); err != nil {
+	if err := cmp.Or(s.core.WaitForLockTurn(waiting, lock.prefix, lock.key), lease.Err()); err != nil {
 		go lock.dequeue()
 		return nil, lock.explainFailure(ctx, err)
 	}
@@ -93,53 +93,6 @@ func (l *Lock) explainFailure(ctx context.Context, err error) error {
 		return fmt.Errorf("%w: lock %.128q was not acquired: %w", ErrNotFresh, l.prefix, ctx.Err())
 	}
 	return err
-}
-
-// waitForTurn watches only the preceding key, so a release wakes one contender.
-func (l *Lock) waitForTurn(ctx context.Context) error {
-	for {
-		predecessor, err := l.findPredecessor(ctx)
-		if err != nil {
-			return err
-		}
-		if predecessor == "" {
-			return l.lease.Err()
-		}
-		for batch, err := range l.session.Watch(ctx, WatchKey(predecessor)) {
-			if err != nil {
-				return err
-			}
-			if len(batch.Entries) == 0 || !batch.Entries[0].Found {
-				break
-			}
-		}
-	}
-}
-
-// findPredecessor returns the contender's key before l.key, or "". The listing starts at l.key, so that one snapshot also shows that key.
-func (l *Lock) findPredecessor(ctx context.Context) (string, error) {
-	// A lock whose name extends this one has keys here too. Only those make the second listing necessary.
-	for limit := 2; ; limit = math.MaxInt {
-		entryCount := 0
-		for entry, err := range l.session.List(ctx, l.prefix, End(l.key+"\x00"), Reverse(), Limit(limit), OneLevel(), KeysOnly()) {
-			if err != nil {
-				return "", err
-			}
-			if entryCount == 0 && entry.Key != l.key {
-				break
-			}
-			if entryCount > 0 && len(entry.Key) == len(l.key) && strings.Trim(entry.Key[len(l.prefix):], "0123456789") == "" {
-				return entry.Key, nil
-			}
-			entryCount++
-		}
-		if entryCount == 0 {
-			return "", kv.Errorf(kv.CodeLeaseExpired, "key %.256q was deleted, or its lease ended, while it waited for its lock", l.key)
-		}
-		if entryCount < limit {
-			return "", nil
-		}
-	}
 }
 
 // Key returns the key that exists while the lock is held.

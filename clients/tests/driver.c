@@ -12,6 +12,9 @@ enum { MAX_ELEMENTS = 64 };
 static rootcast_client *client;
 static rootcast_session *session;
 static rootcast_watch *watch;
+static rootcast_follower *follower;
+static rootcast_lease *lock_lease; // from the first "lock" after a grant or revocation to the next one
+static rootcast_held_lock held_lock;
 static char *unread_words;
 
 struct response {
@@ -97,6 +100,10 @@ static rootcast_status run_read(const char *kind, const rootcast_options *option
 
 // The runner decides when a lease is renewed, so each handle is freed at once.
 static rootcast_status run_lease_call(const char *kind, const rootcast_options *options, rootcast_token *token) {
+  if (strcmp(kind, "renew") != 0) {
+    rootcast_free_lease(lock_lease);
+    lock_lease = NULL;
+  }
   if (strcmp(kind, "revoke") == 0) return rootcast_revoke_lease(session, take_number(), options, token);
   rootcast_lease *lease;
   bool is_grant = strcmp(kind, "grant") == 0;
@@ -105,6 +112,39 @@ static rootcast_status run_lease_call(const char *kind, const rootcast_options *
   if (is_grant) *token = (rootcast_token){rootcast_get_token(session).store, rootcast_get_lease_id(lease)};
   rootcast_free_lease(lease);
   return status;
+}
+
+static rootcast_result create_single_entry(void) {
+  return (rootcast_result){.entries = calloc(1, sizeof(rootcast_entry)), .entry_count = 1};
+}
+
+static rootcast_status run_lock(rootcast_bytes name, uint64_t lease_id, const rootcast_options *options,
+                                rootcast_result *result) {
+  rootcast_status status = lock_lease ? ROOTCAST_OK : rootcast_resume_lease(session, lease_id, options, &lock_lease);
+  if (status == ROOTCAST_OK) status = rootcast_lock(session, name, lock_lease, options, &held_lock);
+  *result = create_single_entry();
+  result->entries[0].modified_version = held_lock.fencing_token;
+  result->snapshot = rootcast_get_token(session);
+  return status;
+}
+
+static rootcast_status run_allgather(rootcast_bytes name, int rank, const rootcast_options *options, rootcast_result *result) {
+  int size = take_number();
+  rootcast_status status = rootcast_allgather(session, name, rank, size, take_bytes(), options, result);
+  result->snapshot = rootcast_get_token(session);
+  return status;
+}
+
+// An empty key continues the last follower.
+static rootcast_status run_follow(rootcast_bytes key, bool is_sequence, const rootcast_options *options,
+                                  rootcast_result *result) {
+  if (key.size > 0) {
+    rootcast_free_follower(follower);
+    size_t offset = take_number();
+    if (is_sequence) rootcast_follow_sequence(session, key, take_bytes(), options, &follower);
+    if (!is_sequence) rootcast_follow(session, key, offset, options, &follower);
+  }
+  return rootcast_read_follower(follower, options, result);
 }
 
 // A count is reported as the version of a single entry.
@@ -116,7 +156,7 @@ static rootcast_status run_listing(rootcast_bytes prefix, unsigned flags, const 
   range.limit = take_number();
   flags |= take_number() * ROOTCAST_REVERSE;
   if (!take_number()) return rootcast_list_range(session, prefix, range, flags, options, result);
-  *result = (rootcast_result){.entries = calloc(1, sizeof(rootcast_entry)), .entry_count = 1};
+  *result = create_single_entry();
   return rootcast_count(session, prefix, range, options, &result->entries[0].modified_version, &result->snapshot);
 }
 
@@ -133,7 +173,11 @@ static rootcast_status run_request(struct response *response) {
   if (strstr("read wait-key", kind)) return run_read(kind, &options, result);
   if (strstr("grant renew revoke", kind)) return run_lease_call(kind, &options, &result->snapshot);
   rootcast_bytes key = take_bytes();
-  int first = take_number();
+  uint64_t first = take_number();
+  if (strcmp(kind, "lock") == 0) return run_lock(key, first, &options, result);
+  if (strcmp(kind, "unlock") == 0) return rootcast_unlock(session, &held_lock, &options, &result->snapshot);
+  if (strcmp(kind, "allgather") == 0) return run_allgather(key, first, &options, result);
+  if (strcmp(kind, "follow") == 0) return run_follow(key, first, &options, result);
   if (strcmp(kind, "list") == 0) return run_listing(key, first * ROOTCAST_ONE_LEVEL, &options, result);
   if (strcmp(kind, "barrier") == 0) return rootcast_barrier(session, key, first, take_number(), &options, &result->snapshot);
   if (!watch) rootcast_open_watch(session, key, first, &options, &watch);
@@ -178,6 +222,8 @@ int main(void) {
   }
   free(line);
   rootcast_free_watch(watch);
+  rootcast_free_follower(follower);
+  rootcast_free_lease(lock_lease);
   rootcast_free_session(session);
   rootcast_free_client(client);
   return 0;

@@ -57,6 +57,10 @@ class Driver:
     def __init__(self) -> None:
         self.session = rootcast.Client().new_session()
         self.watch: rootcast.Watch | None = None
+        self.follower: rootcast.Follower | None = None
+        # From the first "lock" after a grant or revocation to the next one.
+        self.lock_lease: rootcast.Lease | None = None
+        self.lock: rootcast.Lock | None = None
         self.exact_token: Token | None = None
         self.words: Iterator[str] = iter(())
 
@@ -78,8 +82,9 @@ class Driver:
 
     def take_operation(self) -> Operation:
         kind, key, value, delta = self.take_number(), self.take_bytes(), self.take_bytes(), self.take_number()
+        lease_id = self.take_number() or None
         return {
-            1: Operation.put(key, value, lease_id=self.take_number() or None),
+            1: Operation.put(key, value, lease_id=lease_id),
             2: Operation.delete(key),
             3: Operation.delete_prefix(key),
             4: Operation.delete_prefix(key, raw=True),
@@ -90,9 +95,9 @@ class Driver:
             11: Operation.put_sequential(key, value),
             12: Operation.delete_range(key, value),
             13: Operation.move(key, value, limit=delta),
-            14: Operation.move(key, value, limit=delta, overwrite=True),
+            14: Operation.move(key, value, limit=delta, overwrite=True, lease_id=lease_id),
             15: Operation.copy(key, value, limit=delta),
-            16: Operation.copy(key, value, limit=delta, overwrite=True),
+            16: Operation.copy(key, value, limit=delta, overwrite=True, lease_id=lease_id),
         }[kind]
 
     def read_entries(self, kind: str, freshness: Freshness, timeout: float) -> list[Entry]:
@@ -114,12 +119,26 @@ class Driver:
         except rootcast.NotFoundError as error:
             return [Entry(keys[0], b"", 0, error.token)]
 
+    def read_follower(self, freshness: Freshness, timeout: float) -> Entry:
+        """An empty key continues the last follower."""
+        key, is_sequence = self.take_bytes(), self.take_number()
+        if key or not self.follower:
+            offset, after_key = self.take_number(), self.take_bytes()
+            if is_sequence:
+                self.follower = self.session.follow_sequence(key, after_key, freshness)
+            else:
+                self.follower = self.session.follow(key, offset, freshness)
+        return self.follower.read_entry(timeout)
+
     def run_request(self, line: str) -> Response:
         self.words = iter(line.split())
         session, kind, timeout = self.session, next(self.words), self.take_number() / 1000
         mode, token = self.take_number(), Token(self.take_number(), self.take_number())
         self.exact_token = token if mode == EXACT_MODE else None
         freshness = build_freshness(mode, token, self.take_number())
+        if kind in ("grant", "revoke") and self.lock_lease:
+            self.lock_lease.close()
+            self.lock_lease = None
         match kind:
             case "commit" | "fence":
                 condition_count, operation_count = self.take_number(), self.take_number()
@@ -136,6 +155,21 @@ class Driver:
                 return Response(
                     session.barrier(self.take_bytes(), self.take_number(), self.take_number(), timeout=timeout)
                 )
+            case "allgather":
+                name, rank, size = self.take_bytes(), self.take_number(), self.take_number()
+                values = session.allgather(name, rank, size, self.take_bytes(), timeout=timeout)
+                return Response(session.token, [Entry(b"", value, 0, session.token) for value in values])
+            case "lock":
+                name, lease_id = self.take_bytes(), self.take_number()
+                self.lock_lease = self.lock_lease or session.resume_lease(lease_id, timeout=timeout)
+                self.lock = session.lock(name, self.lock_lease, timeout=timeout)
+                return Response(session.token, [Entry(self.lock.key, b"", self.lock.fencing_token, session.token)])
+            case "unlock":
+                assert self.lock
+                return Response(self.lock.unlock(timeout=timeout))
+            case "follow":
+                entry = self.read_follower(freshness, timeout)
+                return Response(entry.snapshot, [entry])
             case "grant":
                 lease = session.grant_lease(self.take_number() / 1000, timeout=timeout)
                 lease.close()  # the runner decides when a lease is renewed

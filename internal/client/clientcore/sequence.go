@@ -6,6 +6,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/mutation"
 )
 
 // SequenceFollower is the position of one consumer of the sequential keys under a prefix. New keys sort after all earlier
@@ -87,5 +88,5 @@ func (f *SequenceFollower) readChanges(ctx context.Context) (changes *changeSet,
 	for key, item := range l.page.All() {
 		changes.addChange(string(key), item)
 	}
-	return changes, len(l.request.Start) == 0, nil
+	return changes, len(l.request.Start) == 0 || mutation.Enabled(mutation.SkipSequencePage), nil
 }

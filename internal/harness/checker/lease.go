@@ -22,7 +22,8 @@ const (
 // abandons it, and reads the keys until they are gone. The keys are outside the
 // workload's prefix, because no client learns the version at which they expire.
 type LeaseScript struct {
-	random *rand.Rand
+	random    *rand.Rand
+	usesMoves bool
 	// lease is zero between two leases.
 	lease      kv.LeaseID
 	isAttached bool
@@ -30,8 +31,18 @@ type LeaseScript struct {
 	heldCallCount int
 }
 
-// NewLeaseScript returns a script that holds no lease.
-func NewLeaseScript(random *rand.Rand) *LeaseScript { return &LeaseScript{random: random} }
+// NewLeaseScript returns a script that holds no lease. With usesMoves, a move or a copy attaches the second key of most leases.
+func NewLeaseScript(random *rand.Rand, usesMoves bool) *LeaseScript {
+	return &LeaseScript{random: random, usesMoves: usesMoves}
+}
+
+func buildLeaseCommit(lease kv.LeaseID, operations ...kv.Operation) Request {
+	return Request{Kind: KindLeaseCommit, Lease: lease, Txn: kv.Txn{Operations: operations}}
+}
+
+func buildLeaseGrant() Request {
+	return buildLeaseCommit(0, kv.Operation{Kind: kv.OperationGrantLease, TTL: kv.MinLeaseTTL})
+}
 
 // IsIdle reports whether the last lease is known to have ended. A runner
 // continues the script until then, which shows that leases do expire.
@@ -39,18 +50,21 @@ func (s *LeaseScript) IsIdle() bool { return s.lease == 0 }
 
 // Next returns the next request. If isEnding, the script abandons its lease.
 func (s *LeaseScript) Next(isEnding bool) Request {
-	keys := []string{fmt.Sprintf("lease/%d/a", s.lease), fmt.Sprintf("lease/%d/b", s.lease)}
-	buildCommit := func(operations ...kv.Operation) Request {
-		return Request{Kind: KindLeaseCommit, Lease: s.lease, Txn: kv.Txn{Operations: operations}}
-	}
+	directory := fmt.Sprintf("lease/%d/", s.lease)
+	keys := []string{directory + "a", directory + "b"}
+	buildPut := func(key string) kv.Operation { return kv.Operation{Kind: kv.OperationPut, Key: key, Lease: s.lease} }
 	s.heldCallCount--
 	switch {
 	case s.lease == 0:
-		return buildCommit(kv.Operation{Kind: kv.OperationGrantLease, TTL: kv.MinLeaseTTL})
+		return buildLeaseGrant()
+	case !s.isAttached && s.usesMoves && s.random.IntN(3) > 0:
+		source, kind := "source/"+directory, []kv.OperationKind{kv.OperationMoveOverwriting, kv.OperationCopyOverwriting}[s.random.IntN(2)]
+		return buildLeaseCommit(s.lease, buildPut(keys[0]), kv.Operation{Kind: kv.OperationPut, Key: "source/" + keys[1]},
+			kv.Operation{Kind: kind, Key: source, Value: []byte(directory), Delta: kv.AllKeys, Lease: s.lease})
 	case !s.isAttached:
-		return buildCommit(kv.Operation{Kind: kv.OperationPut, Key: keys[0], Lease: s.lease}, kv.Operation{Kind: kv.OperationPut, Key: keys[1], Lease: s.lease})
+		return buildLeaseCommit(s.lease, buildPut(keys[0]), buildPut(keys[1]))
 	case s.heldCallCount == 0 && s.random.IntN(3) == 0:
-		return buildCommit(kv.Operation{Kind: kv.OperationRevokeLease, Lease: s.lease})
+		return buildLeaseCommit(s.lease, kv.Operation{Kind: kv.OperationRevokeLease, Lease: s.lease})
 	case s.heldCallCount > 0 && !isEnding && s.random.IntN(2) == 0:
 		return Request{Kind: KindRenew, Lease: s.lease}
 	default:

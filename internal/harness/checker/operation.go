@@ -20,7 +20,7 @@ const (
 	KindList    Kind = "list"     // a whole List of Prefix
 	KindBarrier Kind = "barrier"  // Barrier(Barrier.Name, Barrier.Rank, Barrier.Size), Fence with the operations of Txn, or Allgather of Contribution
 	KindObserve Kind = "observe"  // Observe(Freshness.Token)
-	KindWatch   Kind = "watch"    // the next batch of a watch of Prefix or Keys[0], after Freshness.Token; see Mirror
+	KindWatch   Kind = "watch"    // the next batch of a watch of Prefix or Keys[0], after Freshness.Token; see Mirror and Cursor
 
 	// KindPlainRead is a pipeline of Redis GETs of Keys, in ModeSession or ModeLatest. Its response has neither a token nor versions.
 	KindPlainRead Kind = "plain-read"

@@ -11,9 +11,11 @@ import (
 
 // This file has the workload and the model of moves, copies, sequential puts, range deletions and prefix conditions.
 
+func (w *Workload) formatQueue() string { return w.config.Prefix + "data/queue/" }
+
 // drawRangeOperation works on a queue, or moves keys between the data directories. Its results stay far below kv.MaxResultNameBytes.
 func (w *Workload) drawRangeOperation() kv.Operation {
-	queue, claimed := w.config.Prefix+"data/queue/", w.config.Prefix+"data/claimed/"
+	queue, claimed := w.formatQueue(), w.config.Prefix+"data/claimed/"
 	switch percent := w.random.IntN(100); {
 	case percent < 40:
 		return kv.Operation{Kind: kv.OperationPutSequential, Key: queue, Value: w.drawValue()}

@@ -44,7 +44,7 @@ type WorkloadConfig struct {
 	OmitsLevel7Kinds bool
 	// HasFences turns half of the barrier calls, and some commits, into fences.
 	HasFences bool
-	// AllgatherGroups lists the groups of sessions, by even index, that call allgather instead of a barrier.
+	// AllgatherGroups lists the groups of sessions, by index, that call allgather instead of a barrier.
 	AllgatherGroups []int
 }
 
@@ -100,6 +100,9 @@ func (w *Workload) Learn(operation *Operation) {
 	}
 }
 
+// FindGroup returns the index of the session's group.
+func FindGroup(id SessionID) int { return int(id) / barrierSize }
+
 // Next returns the next request of a session, which must run its requests one at a time.
 func (w *Workload) Next(id SessionID) Request {
 	w.mutex.Lock()
@@ -114,15 +117,16 @@ func (w *Workload) Next(id SessionID) Request {
 		return Request{Kind: KindRead, Keys: keys}
 	}
 	session.requestCount++
-	if group := int(id) / barrierSize; session.requestCount%barrierInterval == 0 && group%2 == 0 && (group+1)*barrierSize <= w.config.SessionCount {
+	if group := FindGroup(id); session.requestCount%barrierInterval == 0 && (group+1)*barrierSize <= w.config.SessionCount {
 		barrier := Barrier{Name: w.formatBarrier(group), Rank: int(id) % barrierSize, Size: barrierSize}
 		if slices.Contains(w.config.AllgatherGroups, group) {
 			return w.drawAllgather(barrier, session.requestCount)
 		}
-		if w.config.HasFences && w.drawChance(2) {
+		if group%2 == 0 && w.config.HasFences && w.drawChance(2) {
 			return w.drawFence(barrier)
+		} else if group%2 == 0 {
+			return Request{Kind: KindBarrier, Barrier: barrier}
 		}
-		return Request{Kind: KindBarrier, Barrier: barrier}
 	}
 	switch percent := w.random.IntN(100); {
 	case percent < 35 && w.config.HasFences && w.drawChance(fenceRatio):
@@ -174,9 +178,11 @@ func (w *Workload) drawCounterKey() string {
 	return fmt.Sprintf("%scounter/%d", w.config.Prefix, w.random.IntN(counterCount))
 }
 
-func (w *Workload) drawLogKey() string {
-	return fmt.Sprintf("%slog/%d", w.config.Prefix, w.random.IntN(logCount))
+func (w *Workload) formatLogKey(index int) string {
+	return fmt.Sprintf("%slog/%d", w.config.Prefix, index)
 }
+
+func (w *Workload) drawLogKey() string { return w.formatLogKey(w.random.IntN(logCount)) }
 
 // drawValue returns a value that names its commit, apart from a few empty ones. Some are chunked.
 func (w *Workload) drawValue() []byte {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"slices"
@@ -19,15 +20,19 @@ import (
 // ROOTCAST_ENDPOINT. It prints a response once it has connected, and then one for each request, until its input ends.
 // Each is a line of decimal numbers and byte strings, which are "x" and hexadecimal digits:
 //
-//	request:  KIND TIMEOUT_MS FRESHNESS STORE VERSION STALENESS_MS, and the fields in encodeRequest
+//	request:  KIND TIMEOUT_MS FRESHNESS STORE VERSION STALENESS_MS, and the fields in encodeRequest or readFollower
 //	response: CODE MESSAGE ARE_WRITES_APPLIED STORE VERSION FAILED_CONDITION IS_RESET RESULT_COUNT ENTRY_COUNT RESULT... (KEY VALUE VERSION)...
 //
 // A commit has a result for each add, conditional put, move and copy, and its entries name the keys that it created.
+// A lock has its key as its entry, and an allgather has an entry for each rank.
 type driver struct {
 	process *exec.Cmd
 	input   io.WriteCloser
 	output  *bufio.Reader
 }
+
+// driverLeaseUnconfirmed is ROOTCAST_LEASE_UNCONFIRMED. Like the other codes of the client alone, it has no kv.Code.
+const driverLeaseUnconfirmed = 258
 
 // driverModes is in the order of rootcast_freshness.
 var driverModes = []checker.Mode{
@@ -59,10 +64,16 @@ func (d *driver) stop() error {
 
 // executeRequest returns an error if the driver failed, and not if the call did.
 func (d *driver) executeRequest(request checker.Request, timeout time.Duration) (response checker.Response, isReset bool, err error) {
-	if _, err := d.input.Write(append(encodeRequest(request, timeout), '\n')); err != nil {
+	if _, err := d.input.Write(encodeRequest(request, timeout)); err != nil {
 		return response, false, err
 	}
 	response, isReset, err = d.readResponse(request.Txn.Operations, timeout)
+	if request.Kind == checker.KindLock && len(response.Entries) == 1 {
+		response.FencingToken, response.Entries = response.Entries[0].ModifiedVersion, nil
+	}
+	for ; request.IsAllgather() && len(response.Entries) > 0; response.Entries = response.Entries[1:] {
+		response.Gathered = append(response.Gathered, response.Entries[0].Value)
+	}
 	if request.Range.IsCount && len(response.Entries) == 1 {
 		// A driver reports a count as the version of a single entry.
 		response.KeyCount, response.Entries = int(response.Entries[0].ModifiedVersion), nil
@@ -74,6 +85,21 @@ func (d *driver) executeRequest(request checker.Request, timeout time.Duration) 
 		}
 	}
 	return response, isReset, err
+}
+
+// readFollower returns the next entries of the driver's follower. Unless start is nil, it first opens a new one there.
+func (d *driver) readFollower(start *checker.Cursor, timeout time.Duration) (response checker.Response, err error) {
+	freshness, fields := checker.Freshness{Mode: checker.ModeEventual}, []byte("x 0")
+	if start != nil {
+		fields = fmt.Appendf(nil, "x%x %d %d x%x", start.Target.Key, encodeBool(start.Target.IsPrefix), len(start.Value), start.LastKey)
+		if !start.Snapshot.IsZero() {
+			freshness = checker.Freshness{Mode: checker.ModeAtLeast, Token: start.Snapshot}
+		}
+	}
+	if _, err = d.input.Write(formatRequest("follow", timeout, freshness, fields)); err == nil {
+		response, _, err = d.readResponse(nil, timeout)
+	}
+	return response, err
 }
 
 func encodeRequest(request checker.Request, timeout time.Duration) []byte {
@@ -97,13 +123,21 @@ func encodeRequest(request checker.Request, timeout time.Duration) []byte {
 		if request.IsFence() {
 			_, txnFields := encodeTxn(request.Txn)
 			kind, fields = "fence", fmt.Appendf(txnFields, " %s", fields)
+		} else if request.IsAllgather() {
+			kind, fields = "allgather", fmt.Appendf(fields, " x%x", request.Contribution)
 		}
+	case checker.KindLock, checker.KindUnlock:
+		kind, fields = string(request.Kind), fmt.Appendf(nil, "x%x %d", request.Prefix, request.Lease)
 	case checker.KindWatch:
 		freshness.Token = kv.Token{} // the watch keeps its own position
 		kind, fields = "watch", fmt.Appendf(nil, "x%x %d", request.Prefix+strings.Join(request.Keys, ""), encodeBool(request.Keys == nil))
 	default:
 	}
-	return fmt.Appendf(nil, "%s %d %d %d %d %d %s", kind, timeout.Milliseconds(), slices.Index(driverModes, freshness.Mode),
+	return formatRequest(kind, timeout, freshness, fields)
+}
+
+func formatRequest(kind string, timeout time.Duration, freshness checker.Freshness, fields []byte) []byte {
+	return fmt.Appendf(nil, "%s %d %d %d %d %d %s\n", kind, timeout.Milliseconds(), slices.Index(driverModes, freshness.Mode),
 		freshness.Token.Store, freshness.Token.Version, freshness.Staleness.Milliseconds(), fields)
 }
 
@@ -141,10 +175,13 @@ func (b *hexBytes) Scan(state fmt.ScanState, _ rune) error {
 func (d *driver) readResponse(operations []kv.Operation, timeout time.Duration) (response checker.Response, isReset bool, err error) {
 	defer time.AfterFunc(timeout+defaultRecoveryTimeout, func() { _ = d.process.Process.Kill() }).Stop()
 	var message hexBytes
-	var resultCount, entryCount int
-	_, err = fmt.Fscan(d.output, &response.Code, &message, &response.AreWritesApplied, &response.Token.Store, &response.Token.Version,
+	var code, resultCount, entryCount int
+	_, err = fmt.Fscan(d.output, &code, &message, &response.AreWritesApplied, &response.Token.Store, &response.Token.Version,
 		&response.FailedCondition, &isReset, &resultCount, &entryCount)
-	response.Error = string(message)
+	response.Error, response.IsLeaseUnconfirmed = string(message), code == driverLeaseUnconfirmed
+	if code <= math.MaxUint8 {
+		response.Code = kv.Code(code)
+	}
 	results := make([]int64, resultCount)
 	for index := 0; err == nil && index < len(results); index++ {
 		_, err = fmt.Fscan(d.output, &results[index])

@@ -1,9 +1,11 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,13 +18,15 @@ import (
 )
 
 const (
-	// driverSessionCount is the number of a driver's workload sessions. Three of them meet at a barrier.
-	driverSessionCount = 6
+	// driverSessionCount is the number of a driver's workload sessions. Three of them meet at a barrier, and the last three call allgather.
+	driverSessionCount = 9
+	// driverLockMargin is how long the C client's Lock may exceed its timeout: 2 s to join the queue, and 2 s to leave it.
+	driverLockMargin = 4 * time.Second
 	// driverWatchTimeout is short, so that watches are often interrupted within a batch.
 	driverWatchTimeout = 200 * time.Millisecond
 )
 
-// startDrivers runs the workload, a lease script and every watch through each driver. It returns
+// startDrivers runs the workload, a lease script, a lock script, two followers and every watch through each driver. It returns
 // once they have all connected, so that no fault precedes them. ctx ends the watches.
 func (l *Load) startDrivers(ctx context.Context) {
 	var connecting sync.WaitGroup
@@ -45,6 +49,20 @@ func (l *Load) startDrivers(ctx context.Context) {
 		startSession(&l.sessions, l.allocateSessionID(), func(s *driverSession) error {
 			l.runLeaseScript(s.id, s.random, s.executeDriverCall)
 			return s.failure
+		})
+		startSession(&l.sessions, l.allocateSessionID(), func(s *driverSession) error {
+			l.runLockScript(s.id, checker.LockScript{Random: s.random}, driverLockMargin, s.executeDriverCall)
+			return s.failure
+		})
+		startSession(&l.watchers.running, l.allocateSessionID(), func(s *driverSession) error {
+			l.runFollower(ctx, l.workload.NewQueueCursor(), s.followTarget)
+			return nil
+		})
+		startSession(&l.watchers.running, l.allocateSessionID(), func(s *driverSession) error {
+			for index := 0; l.runFollower(ctx, &checker.Cursor{Target: kv.WatchTarget{Key: l.formatStreamKey(index)}}, s.followTarget); {
+				index++
+			}
+			return nil
 		})
 		for index, mirror := range l.workload.NewMirrors() {
 			version := l.watchers.allocateVersion(index)
@@ -92,7 +110,11 @@ func (s *driverSession) runWorkload() error {
 }
 
 func (s *driverSession) executeDriverCall(operation *checker.Operation) {
-	response, _, err := s.driver.executeRequest(operation.Request, operation.Deadline-operation.Start)
+	timeout := operation.Deadline - operation.Start
+	if operation.Kind == checker.KindLock {
+		timeout -= driverLockMargin
+	}
+	response, _, err := s.driver.executeRequest(operation.Request, timeout)
 	if err != nil {
 		s.failure, response = err, checker.NewErrorResponse(kv.Errorf(kv.CodeOutcomeUnknown, "the driver failed: %v", err))
 	}
@@ -119,4 +141,23 @@ func (s *driverSession) runWatch(ctx context.Context, mirror *checker.Mirror, ve
 		operation = s.recorder.Begin(s.id, mirror.BuildRequest(), 0)
 	}
 	return nil
+}
+
+// followTarget is a followFunction.
+func (s *driverSession) followTarget(ctx context.Context, _ *rand.Rand, cursor *checker.Cursor) iter.Seq2[kv.Entry, error] {
+	return func(yield func(kv.Entry, error) bool) {
+		err := ctx.Err()
+		for start := cursor; err == nil; start, err = nil, cmp.Or(err, ctx.Err()) {
+			var batch checker.Response
+			if batch, err = s.driver.readFollower(start, driverWatchTimeout); batch.Error != "" && !kv.IsRetryable(&kv.Error{Code: batch.Code}) {
+				err = errors.New(batch.Error)
+			}
+			for _, entry := range batch.Entries {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+		}
+		yield(kv.Entry{}, err)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"time"
 
@@ -32,10 +33,14 @@ func (l *Load) runStreams(ctx context.Context) {
 	random := rand.New(rand.NewPCG(l.config.Seed, uint64(id)))
 	session := drawElement(random, l.allClients).NewSession()
 	for streamIndex := 0; !l.hasStopped(); streamIndex++ {
-		key := fmt.Sprintf("%sstream/%d/%d", keyPrefix, l.config.Clock, streamIndex)
+		key := l.formatStreamKey(streamIndex)
 		for range 2 {
 			l.watchers.followerCount.Add(1)
-			l.watchers.running.Go(func() { l.runFollower(ctx, key) })
+			l.watchers.running.Go(func() {
+				if l.runFollower(ctx, &checker.Cursor{Target: client.WatchKey(key)}, l.followThroughClient) {
+					l.watchers.followerCount.Add(-1)
+				}
+			})
 		}
 		for appendIndex, isTerminated := 0, false; !isTerminated; appendIndex++ {
 			record, isStopped := fmt.Appendf(nil, "%d;", appendIndex), l.hasStopped()
@@ -59,36 +64,53 @@ func (l *Load) runStreams(ctx context.Context) {
 	}
 }
 
+func (l *Load) formatStreamKey(index int) string {
+	return fmt.Sprintf("%sstream/%d/%d", keyPrefix, l.config.Clock, index)
+}
+
 func buildAppendRequest(key string, appendIndex int, record []byte) checker.Request {
 	return checker.Request{Kind: checker.KindCommit, Txn: kv.Txn{Operations: []kv.Operation{
 		client.AddOperation(fmt.Sprint(key, "/marker/", appendIndex), 1), client.AppendOperation(key, record),
 	}}}
 }
 
-// runFollower follows key to its terminator, after which an earlier append with an unknown outcome may still be
-// applied. After each entry, the bytes so far must equal the model at that entry's snapshot.
-func (l *Load) runFollower(ctx context.Context, key string) {
-	id, mirror := l.allocateSessionID(), checker.NewMirror(client.WatchKey(key))
+// followFunction starts Follow or FollowSequence at cursor.
+type followFunction func(ctx context.Context, random *rand.Rand, cursor *checker.Cursor) iter.Seq2[kv.Entry, error]
+
+func (l *Load) followThroughClient(ctx context.Context, random *rand.Rand, cursor *checker.Cursor) iter.Seq2[kv.Entry, error] {
+	session, freshness := drawElement(random, l.allClients).NewSession(), client.Eventual()
+	if !cursor.Snapshot.IsZero() {
+		freshness = client.AtLeast(cursor.Snapshot)
+	}
+	if cursor.Target.IsPrefix {
+		return session.FollowSequence(ctx, cursor.Target.Key, cursor.LastKey, freshness)
+	}
+	return session.Follow(ctx, cursor.Target.Key, len(cursor.Value), freshness)
+}
+
+// runFollower follows a sequence until ctx ends, or a stream to its terminator, after which an earlier append
+// with an unknown outcome may still be applied. It reports whether it has read a terminator.
+func (l *Load) runFollower(ctx context.Context, cursor *checker.Cursor, follow followFunction) bool {
+	id := l.allocateSessionID()
 	random := rand.New(rand.NewPCG(l.config.Seed, uint64(id)))
-	var value []byte
-	for freshness := client.Eventual(); !bytes.Contains(value, []byte(streamTerminator)); freshness = client.AtLeast(mirror.Snapshot) {
-		operation := l.recorder.Begin(id, mirror.BuildRequest(), 0)
-		for entry, err := range drawElement(random, l.allClients).NewSession().Follow(ctx, key, len(value), freshness) {
+	for {
+		operation := l.recorder.Begin(id, cursor.BuildRequest(), 0)
+		for entry, err := range follow(ctx, random, cursor) {
 			if err != nil {
-				l.reportWatchEnd(ctx, key, err)
-				return
+				l.reportWatchEnd(ctx, cursor.Target.Key, err)
+				return false
 			}
-			value = append(value, entry.Value...)
-			entry.Value = value
-			l.recorder.Finish(operation, mirror.ApplyBatch(entry.Snapshot, false, []kv.Entry{entry}))
-			if bytes.Contains(value, []byte(streamTerminator)) || random.IntN(resumeInterval) == 0 {
+			l.recorder.Finish(operation, cursor.ApplyEntry(entry))
+			if bytes.Contains(cursor.Value, []byte(streamTerminator)) {
+				return true
+			}
+			if random.IntN(resumeInterval) == 0 {
 				break
 			}
 			if random.IntN(stallInterval) == 0 {
 				poll.Sleep(ctx, drawDuration(random, maxStallTime))
 			}
-			operation = l.recorder.Begin(id, mirror.BuildRequest(), 0)
+			operation = l.recorder.Begin(id, cursor.BuildRequest(), 0)
 		}
 	}
-	l.watchers.followerCount.Add(-1)
 }

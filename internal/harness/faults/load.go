@@ -87,8 +87,11 @@ func DialLoad(ctx context.Context, config LoadConfig) (*Load, error) {
 	ctx, cancel := context.WithTimeout(ctx, config.RecoveryTimeout)
 	defer cancel()
 	longSessionCount := sessionCount + pipelinedSessionCount + driverSessionCount*len(config.Drivers)
-	// That group consists of blocking Go sessions.
+	// That group consists of blocking Go sessions. The others are the last of each driver.
 	allgatherGroups := []int{2}
+	for index := range config.Drivers {
+		allgatherGroups = append(allgatherGroups, checker.FindGroup(checker.SessionID(longSessionCount-1-index*driverSessionCount)))
+	}
 	if config.HasPreviousRelease {
 		allgatherGroups = nil
 	}

@@ -36,6 +36,9 @@ func (l *Load) startWatchersAndLeases() {
 	ctx, cancel := context.WithCancel(context.Background())
 	l.watchers.cancel = cancel
 	l.sessions.Go(func() { l.runStreams(ctx) })
+	if !l.config.HasPreviousRelease {
+		l.watchers.running.Go(func() { l.runFollower(ctx, l.workload.NewQueueCursor(), l.followThroughClient) })
+	}
 	for range 2 {
 		for index, mirror := range l.workload.NewMirrors() {
 			id, version := l.allocateSessionID(), l.watchers.allocateVersion(index)
@@ -109,7 +112,7 @@ func (l *Load) runLeases(id checker.SessionID) {
 
 // runLeaseScript runs a checker.LeaseScript until the load has stopped and the last lease has ended.
 func (l *Load) runLeaseScript(id checker.SessionID, random *rand.Rand, executeCall func(*checker.Operation)) {
-	script := checker.NewLeaseScript(random)
+	script := checker.NewLeaseScript(random, !l.config.HasPreviousRelease)
 	runCall := func(operation *checker.Operation) {
 		executeCall(operation)
 		script.Learn(operation)

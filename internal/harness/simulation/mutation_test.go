@@ -48,36 +48,42 @@ func TestSchedulesCatchMutations(t *testing.T) {
 }
 
 func TestInterruptedChangesCatchMutation(t *testing.T) {
-	defer mutation.Set(mutation.CommitAnnouncedIndex)()
-	isCaught := false
-	runSchedules(simulation.RunWithInterruptedChanges, 0, defaultScheduleCount, nil, func(seed uint64, result simulation.Result) bool {
-		if result.Err != nil {
-			t.Logf("seed %d fails: %.200v", seed, result.Err)
-			isCaught = true
-		}
-		return !isCaught
+	checkMutationsAreCaught(t, simulation.RunWithInterruptedChanges, expectedFailures{
+		mutation.CommitAnnouncedIndex: func(result simulation.Result) bool { return result.Err != nil },
 	})
-	if !isCaught {
-		t.Errorf("all %d schedules pass", defaultScheduleCount)
-	}
 }
 
 func TestSlowMachinesCatchMutations(t *testing.T) {
-	matchRule := func(rule checker.Rule) func(simulation.Result) bool {
-		return func(result simulation.Result) bool {
-			return result.Report != nil && result.Report.ViolationCounts[rule] > 0
-		}
-	}
-	for fault, isExpectedFailure := range map[mutation.Fault]func(simulation.Result) bool{
+	checkMutationsAreCaught(t, simulation.RunWithSlowMachines, expectedFailures{
 		mutation.HedgeWithoutVersion: matchRule(checker.RuleSnapshot),
 		mutation.IgnoreHedgedCommit:  matchRule(checker.RuleRefusedWrite),
 		mutation.KeepFilteredCache:   matchRule(checker.RuleSnapshot),
 		mutation.DropStagedFragments: func(result simulation.Result) bool { return strings.Contains(fmt.Sprint(result.Err), "has digest") },
-	} {
+	})
+}
+
+func TestLocksAndFollowersCatchMutations(t *testing.T) {
+	checkMutationsAreCaught(t, simulation.RunWithLocksAndFollowers, expectedFailures{
+		mutation.SkipLockRecheck:  matchRule(checker.RuleLockExclusion),
+		mutation.SkipSequencePage: matchRule(checker.RuleSnapshot),
+	})
+}
+
+// expectedFailures has, for each fault, a predicate that some schedule's result must satisfy.
+type expectedFailures map[mutation.Fault]func(simulation.Result) bool
+
+func matchRule(rule checker.Rule) func(simulation.Result) bool {
+	return func(result simulation.Result) bool {
+		return result.Report != nil && result.Report.ViolationCounts[rule] > 0
+	}
+}
+
+func checkMutationsAreCaught(t *testing.T, run scheduleRunner, failures expectedFailures) {
+	for fault, isExpectedFailure := range failures {
 		t.Run(string(fault), func(t *testing.T) {
 			defer mutation.Set(fault)()
 			isCaught := false
-			runSchedules(simulation.RunWithSlowMachines, 0, defaultScheduleCount, nil, func(seed uint64, result simulation.Result) bool {
+			runSchedules(run, 0, defaultScheduleCount, nil, func(seed uint64, result simulation.Result) bool {
 				if isExpectedFailure(result) {
 					t.Logf("seed %d fails: %.200v", seed, result.Err)
 					isCaught = true

@@ -25,6 +25,8 @@ type session struct {
 	// watch and mirror are set if the session watches.
 	watch  clientcore.Watch
 	mirror *checker.Mirror
+	// lockKey is that of the last call of Lock.
+	lockKey string
 }
 
 func (c *client) newSession(id checker.SessionID) *session {
@@ -49,6 +51,10 @@ func (s *session) executeRequest(ctx context.Context, request *checker.Request) 
 		var result clientcore.CommitResult
 		result, err = s.commitTxn(ctx, request.Txn)
 		response = checker.NewCommitResponse(result.Token, result.Results)
+	case checker.KindLock:
+		response, err = s.acquireLock(ctx, request)
+	case checker.KindUnlock:
+		response, err = s.releaseLock(ctx)
 	case checker.KindBarrier:
 		response, err = s.waitAtBarrier(ctx, request)
 	default:

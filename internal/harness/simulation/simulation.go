@@ -100,7 +100,10 @@ func RunWithSlowMachines(seed uint64, logOutput io.Writer) Result {
 	return runSchedule(seed, logOutput, variant{hasSlowMachines: true, changesMembers: seed%8 >= 6})
 }
 
-type variant struct{ changesMembers, hasSpares, hasBursts, hasLeaderChurn, hasSlowMachines, limitsMemory, limitsRate, forcesRecovery bool }
+type variant struct {
+	changesMembers, hasSpares, hasBursts, hasLeaderChurn, hasSlowMachines bool
+	hasLocksAndFollowers, limitsMemory, limitsRate, forcesRecovery        bool
+}
 
 // runSchedule runs a schedule that ends with a rebooted sole voter twice: with a new witness, and with a forced recovery.
 func runSchedule(seed uint64, logOutput io.Writer, selected variant) Result {
@@ -153,6 +156,9 @@ func (s *schedule) runAndCheck(selected variant) (result Result) {
 	}
 	if selected.hasSlowMachines {
 		s.load.startLargeCommits()
+	}
+	if selected.hasLocksAndFollowers {
+		s.load.startLocksAndFollowers()
 	}
 	s.injectAndHealFaults(selected)
 	if selected.forcesRecovery {

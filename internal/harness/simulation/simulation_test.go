@@ -88,6 +88,11 @@ func TestSchedulesWithSlowMachines(t *testing.T) {
 		"large commit dropped by a withdrawal")
 }
 
+func TestSchedulesWithLocksAndFollowers(t *testing.T) {
+	checkSchedules(t, simulation.RunWithLocksAndFollowers, (*scheduleCount+9)/10,
+		"call: lock, succeeded", "call: lock, lease expired", "call: unlock, succeeded", "followed key", "followed suffix", "followed value ended")
+}
+
 func TestSchedulesWithMemoryLimits(t *testing.T) {
 	checkSchedules(t, simulation.RunWithMemoryLimits, (*scheduleCount+4)/5, "call: commit, quota exceeded", "export aborted for memory", "checkpoint installed",
 		"import refused for memory")

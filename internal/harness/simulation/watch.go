@@ -20,7 +20,7 @@ func (l *load) startWatchersAndLeases() {
 		}
 		l.addClient(func(c *client) { l.runWatcher(c, mirrors[0], index == 0) })
 	}
-	l.addClient(l.runLeases)
+	l.addClient(func(c *client) { l.runLeases(c, false) })
 }
 
 func (l *load) runWatcher(c *client, mirror *checker.Mirror, commitsLastChange bool) {
@@ -53,8 +53,8 @@ func (l *load) runWatcher(c *client, mirror *checker.Mirror, commitsLastChange b
 }
 
 // runLeases ends only when its last lease has, so a lease that never expires makes the schedule time out.
-func (l *load) runLeases(c *client) {
-	script, current := checker.NewLeaseScript(l.newRandom()), l.newSession(c)
+func (l *load) runLeases(c *client, usesMoves bool) {
+	script, current := checker.NewLeaseScript(l.newRandom(), usesMoves), l.newSession(c)
 	for (!l.isStopped || !script.IsIdle()) && !c.isClosed {
 		script.Learn(l.runCall(current, script.Next(l.isStopped)))
 		c.sleepBetweenCalls(l.world.DrawDuration(0, checker.LeaseCallInterval))

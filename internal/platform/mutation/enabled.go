@@ -22,7 +22,8 @@ func Set(fault Fault) (restore func()) {
 	switch fault {
 	case None, AcknowledgeBeforeSync, SkipTokenCheck, SkipDeduplication,
 		VoteWithRolledBackDisk, StaleLeaderLatest, DropFingerprint, CommitAnnouncedIndex,
-		HedgeWithoutVersion, IgnoreHedgedCommit, KeepFilteredCache, DropStagedFragments, SkipWithdrawal:
+		HedgeWithoutVersion, IgnoreHedgedCommit, KeepFilteredCache, DropStagedFragments, SkipWithdrawal,
+		SkipLockRecheck, SkipSequencePage:
 	default:
 		panic(fmt.Sprintf("mutation: unknown fault %q", fault))
 	}

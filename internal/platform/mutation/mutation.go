@@ -39,4 +39,8 @@ const (
 	DropStagedFragments Fault = "drop-staged-fragments"
 	// SkipWithdrawal keeps the epoch of a hold whose caller has left, so the caller counts until the hold expires.
 	SkipWithdrawal Fault = "skip-withdrawal"
+	// SkipLockRecheck gives a contender the lock once its predecessor has left, although an earlier one may hold it.
+	SkipLockRecheck Fault = "skip-lock-recheck"
+	// SkipSequencePage makes the follower of a sequence wait for changes after the first page of a listing.
+	SkipSequencePage Fault = "skip-sequence-page"
 )
