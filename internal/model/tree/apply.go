@@ -35,22 +35,12 @@ func (n *node) prefetchChild(index int) {
 	}
 }
 
-// prefetchChildHeads prefetches the totals and the first key of each child, which a new parent needs.
-func (n *node) prefetchChildHeads() {
-	const headLineCount = 2
-	addresses := make([]prefetch.Address, 0, maxChildCount)
-	for _, child := range n.links() {
-		addresses = append(addresses, prefetch.Locate(child, 0))
-	}
-	prefetch.Each(addresses, headLineCount)
-}
-
 // applyWrites returns tree with the writes applied. They are sorted and have
 // distinct keys. Those of one leaf are divided among goroutines in runs of about taskWrites.
 func (b *builder) applyWrites(tree subtree, writes []write, taskWrites int) subtree {
 	if tree.shape.level == 0 {
 		b.retire(tree.node)
-		if result, isApplicable := b.overwriteEntries(tree, writes); isApplicable {
+		if result, isApplicable := b.spliceEntries(tree, writes); isApplicable {
 			return result
 		}
 		return b.applyToLeaf(tree.node, writes, max(taskWrites, minLeafTaskWrites))
@@ -160,22 +150,48 @@ func (b *builder) replaceChildren(parent subtree, replacements []replacement) su
 	b.retire(parent.node)
 	var shapeBuffer [maxChildCount]shape
 	shapes := append(shapeBuffer[:0], parent.node.shapes()...)
-	for index := range replacements {
-		shapes[replacements[index].index] = replacements[index].tree.shape
+	newSums := parent.node.getSums()
+	for position := range replacements {
+		index, child := replacements[position].index, &replacements[position].tree
+		shapes[index], newSums = child.shape, newSums.subtract(parent.node.links()[index].getSums())
+		if child.node != nil {
+			newSums = newSums.add(child.node.getSums())
+		}
 	}
 	if keepsStructure(parent, replacements, shapes) {
-		return b.patchChildren(parent, replacements, shapes)
+		inner := b.patchChildren(parent.node, replacements, shapes)
+		inner.setSums(newSums)
+		return subtree{node: inner, shape: parent.shape}
 	}
-	parent.node.prefetchChildHeads()
-	var childBuffer [maxChildCount]subtree
-	children := childBuffer[:len(shapes)]
-	for index := range children {
-		children[index] = parent.node.getChild(index)
+	// The unchanged children are not in the CPU's cache, so their records come from parent.
+	leftPriority := uint32(edgePriority)
+	for index := range shapes {
+		var child record
+		if len(replacements) == 0 || replacements[0].index != index {
+			child = b.readRecord(parent.node, index)
+		} else {
+			if replacements[0].tree.node != nil {
+				child = b.makeRecord(replacements[0].tree)
+			}
+			replacements = replacements[1:]
+		}
+		if child.link != nil {
+			rightPriority := findFirstPriority(shapes[index+1:])
+			b.addSubtree(child, leftPriority, rightPriority)
+			leftPriority = rightPriority
+		}
 	}
-	for index := range replacements {
-		children[replacements[index].index] = replacements[index].tree
+	return b.finishWithSums(&newSums)
+}
+
+// findFirstPriority returns the priority of the boundary before the first of siblings that is not empty.
+func findFirstPriority(siblings []shape) uint32 {
+	for _, sibling := range siblings {
+		if sibling.firstPriority != 0 {
+			return sibling.firstPriority
+		}
 	}
-	return b.concatenate(children)
+	return edgePriority
 }
 
 // keepsStructure reports whether parent stays canonical, with the same keys, if
@@ -197,20 +213,15 @@ func keepsStructure(parent subtree, replacements []replacement, shapes []shape) 
 	return true
 }
 
-// patchChildren returns a copy of parent with the replaced children.
-func (b *builder) patchChildren(parent subtree, replacements []replacement, shapes []shape) subtree {
-	inner := b.copyEncoding(parent.node.encoding())
-	e, links := inner.encoding(), inner.links()
-	copy(links, parent.node.links())
+// patchChildren returns a copy of parent with the replaced children, and its old sums.
+func (b *builder) patchChildren(parent *node, replacements []replacement, shapes []shape) *node {
+	inner := b.copyEncoding(parent.encoding())
+	copy(inner.links(), parent.links())
 	copy(inner.shapes(), shapes)
-	sum, footprint := e.totals(), *parent.node.footprint()
-	for replacementIndex := range replacements {
-		index, child := replacements[replacementIndex].index, &replacements[replacementIndex].tree
-		sum = sum.subtract(links[index].encoding().totals()).add(child.node.encoding().totals())
-		footprint += *child.node.footprint() - *links[index].footprint()
-		links[index], *e.childHash(index) = child.node, child.hash
+	for position := range replacements {
+		index, child := replacements[position].index, &replacements[position].tree
+		child.completeHash()
+		inner.links()[index], *inner.encoding().childHash(index) = child.node, child.hash
 	}
-	e.setTotals(sum)
-	*inner.footprint() = footprint
-	return subtree{node: inner, hash: inner.computeHash(), shape: parent.shape}
+	return inner
 }

@@ -10,7 +10,7 @@ import (
 // record is an entry of a leaf or a child of an inner node, with its whole key.
 type record struct {
 	key     []byte // the entry's key, or the child's first key
-	payload []byte // the entry's payload, or the child's hash
+	payload []byte // the entry's payload, or the child's hash, which is nil until it is needed
 	link    *node  // the entry's manifest or nil, or the child
 	shape   shape
 }
@@ -78,7 +78,7 @@ func (b *builder) retire(n *node) {
 // fillEmpty substitutes a leaf without entries for an empty root.
 func (b *builder) fillEmpty(root subtree) subtree {
 	if root.node == nil {
-		return b.encodeGroup(shape{}, nil)
+		return b.encodeGroup(shape{}, nil, nil)
 	}
 	return root
 }
@@ -114,7 +114,11 @@ func (b *builder) readRecord(parent *node, index int) record {
 
 // makeRecord returns a record that refers to the non-empty tree, valid until finish.
 func (b *builder) makeRecord(tree subtree) record {
-	return record{key: b.copyKey(tree.node.encoding(), 0), payload: b.copyHash(tree.hash), link: tree.node, shape: tree.shape}
+	result := record{key: b.copyKey(tree.node.encoding(), 0), link: tree.node, shape: tree.shape}
+	if tree.hash != (Hash{}) {
+		result.payload = b.copyHash(tree.hash)
+	}
+	return result
 }
 
 // addEntry appends an entry.
@@ -184,9 +188,9 @@ func (b *builder) joinBelow(priority uint32) {
 // toggleGroup closes an open group or opens a closed one. Its records end at index end.
 func (b *builder) toggleGroup(target *group, end int) {
 	if target.isOpen {
-		closed := b.encodeGroup(target.shape, b.records[target.start:end])
+		closed := b.encodeGroup(target.shape, b.records[target.start:end], nil)
 		first := &b.records[target.start]
-		first.payload, first.link, first.shape = b.copyHash(closed.hash), closed.node, closed.shape
+		first.payload, first.link, first.shape = nil, closed.node, closed.shape
 		b.records = append(b.records[:target.start+1], b.records[end:]...)
 		return
 	}
@@ -200,27 +204,28 @@ func (b *builder) toggleGroup(target *group, end int) {
 	}
 }
 
-func (b *builder) encodeGroup(groupShape shape, records []record) subtree {
-	result := subtree{shape: groupShape}
+// encodeGroup returns the node of records. knownSums is nil, or covers all entries below them.
+func (b *builder) encodeGroup(groupShape shape, records []record, knownSums *sums) subtree {
 	if groupShape.level == 0 {
-		result.node = b.encodeLeaf(records)
-	} else {
-		result.node = b.encodeInner(records)
+		return subtree{node: b.encodeLeaf(records), shape: groupShape}
 	}
-	result.hash = result.node.computeHash()
-	return result
+	return subtree{node: b.encodeInner(records, knownSums), shape: groupShape}
 }
 
 // finish returns the tree of everything added, and empties the builder.
-func (b *builder) finish() subtree {
+func (b *builder) finish() subtree { return b.finishWithSums(nil) }
+
+// finishWithSums is finish for a caller that may know the tree's sums. Its root then needs no read of a child.
+func (b *builder) finishWithSums(knownSums *sums) subtree {
 	b.joinBelow(edgePriority)
 	var result subtree
 	switch {
 	case len(b.groups) == 0:
 	case b.groups[0].isOpen:
-		result = b.encodeGroup(b.groups[0].shape, b.records)
+		result = b.encodeGroup(b.groups[0].shape, b.records, knownSums)
 	default:
-		result = subtree{node: b.records[0].link, hash: Hash(b.records[0].payload), shape: b.records[0].shape}
+		result = subtree{node: b.records[0].link, shape: b.records[0].shape}
+		copy(result.hash[:], b.records[0].payload)
 	}
 	b.groups, b.records, b.scratch = b.groups[:0], b.records[:0], b.scratch[:0]
 	return result

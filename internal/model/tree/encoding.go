@@ -64,6 +64,27 @@ func (t totals) subtract(other totals) totals {
 	return totals{t.keyCount - other.keyCount, t.dataBytes - other.dataBytes}
 }
 
+// sums is the totals and the footprint of the entries below a leaf or an inner node.
+type sums struct {
+	totals    totals
+	footprint uint64
+}
+
+func (s sums) add(other sums) sums {
+	return sums{s.totals.add(other.totals), s.footprint + other.footprint}
+}
+
+func (s sums) subtract(other sums) sums {
+	return sums{s.totals.subtract(other.totals), s.footprint - other.footprint}
+}
+
+func (n *node) getSums() sums { return sums{n.encoding().totals(), *n.footprint()} }
+
+func (n *node) setSums(next sums) {
+	n.encoding().setTotals(next.totals)
+	*n.footprint() = next.footprint
+}
+
 func (e encoding) kind() kind     { return kind(e[0]) }
 func (e encoding) hasLinks() bool { return e[hasLinksOffset] != 0 }
 func (e encoding) hasKeys() bool  { return e.kind() == kindLeaf || e.kind() == kindInner }
@@ -275,22 +296,27 @@ func (b *builder) encodeLeaf(entries []record) *node {
 	return leaf
 }
 
-// encodeInner returns the inner node over the sorted children.
-func (b *builder) encodeInner(children []record) *node {
+// encodeInner returns the inner node over the sorted children. knownSums is nil, or their sums.
+func (b *builder) encodeInner(children []record, knownSums *sums) *node {
 	prefixBytes, size := measureKeys(children)
 	inner := b.newNode(kindInner, len(children), size+len(children)*hashBytes, true)
 	e, links, shapes := inner.encoding(), inner.links(), inner.shapes()
 	offset := e.writeKeys(children, prefixBytes)
-	var sum totals
-	var footprint uint64
 	for index := range children {
-		child := &children[index]
-		offset += copy(e[offset:], child.payload)
-		links[index], shapes[index] = child.link, child.shape
-		sum = sum.add(child.link.encoding().totals())
-		footprint += *child.link.footprint()
+		child, hash := &children[index], (*Hash)(e[offset+index*hashBytes:])
+		if links[index], shapes[index] = child.link, child.shape; child.payload == nil {
+			*hash = child.link.computeHash()
+		} else {
+			*hash = Hash(child.payload)
+		}
 	}
-	e.setTotals(sum)
-	*inner.footprint() = footprint
+	if knownSums == nil {
+		knownSums = new(sums)
+		// The cache misses of a loop this short overlap.
+		for _, child := range links {
+			*knownSums = knownSums.add(child.getSums())
+		}
+	}
+	inner.setSums(*knownSums)
 	return inner
 }

@@ -104,6 +104,7 @@ func (t Tree) buildSuccessor(nodeCount int, change func(*builder) subtree) built
 
 // newTree returns the tree of a new generation, which is released when no copy of that tree is reachable.
 func newTree(seed uint64, root subtree, owner *generation) Tree {
+	root.completeHash()
 	owner.root = root.node
 	result := Tree{seed: seed, root: root, totals: root.node.encoding().totals(), footprint: *root.node.footprint(), handle: &handle{owner}}
 	runtime.AddCleanup(result.handle, reclaimer.addUnreachable, owner)

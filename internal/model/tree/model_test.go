@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -151,7 +152,8 @@ func buildReference(b *builder, entries []record) (shape, []record) {
 }
 
 func (b *builder) encodeReference(nodeShape shape, records []record) record {
-	tree := b.encodeGroup(nodeShape, records)
+	tree := b.encodeGroup(nodeShape, records, nil)
+	tree.completeHash()
 	return record{key: records[0].key, payload: tree.hash[:], link: tree.node, shape: nodeShape}
 }
 
@@ -177,7 +179,8 @@ func (m model) buildTree(b *builder) subtree {
 		entry.shape = computeEntryShape(b.build.seed, entry.key, entry.payload)
 		entries = append(entries, entry)
 	}
-	return b.encodeGroup(buildReference(b, entries))
+	rootShape, records := buildReference(b, entries)
+	return b.encodeGroup(rootShape, records, nil)
 }
 
 func (m model) computeDataBytes() (dataBytes uint64) {
@@ -218,8 +221,21 @@ func (m model) checkTree(t rapid.TB, tree Tree) {
 	if expected := m.computeFootprint(); tree.Size().Footprint != expected {
 		t.Fatalf("Footprint = %d, expected %d", tree.Size().Footprint, expected)
 	}
-	if expected := m.computeRoot(tree.Seed()); tree.Root() != expected {
-		t.Fatalf("Root = %x, expected %x", tree.Root(), expected)
+	reference := buildFirst(tree.Seed(), m.buildTree)
+	if tree.Root() != reference.Root() {
+		t.Fatalf("Root = %x, expected %x", tree.Root(), reference.Root())
+	}
+	checkUnhashedFields(t, tree.root, reference.root)
+	runtime.KeepAlive([]Tree{tree, reference})
+}
+
+// checkUnhashedFields compares what equal hashes do not cover, and what only later builds would reveal.
+func checkUnhashedFields(t rapid.TB, actual, expected subtree) {
+	if actual.shape != expected.shape || actual.node.getSums() != expected.node.getSums() {
+		t.Fatalf("node %x has shape %+v and sums %+v, expected %+v and %+v", actual.hash, actual.shape, actual.node.getSums(), expected.shape, expected.node.getSums())
+	}
+	for index := 0; actual.shape.level > 0 && index < actual.node.count(); index++ {
+		checkUnhashedFields(t, actual.node.getChild(index), expected.node.getChild(index))
 	}
 }
 

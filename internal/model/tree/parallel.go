@@ -117,7 +117,11 @@ func (b *builder) applyInParallel(tree subtree, writes []write) subtree {
 	plan.divideWrites(result, writes)
 	slices.SortFunc(plan.tasks, func(left, right writeTask) int { return right.writeCount - left.writeCount })
 	b.forkOn(workerCount, len(plan.tasks), func(worker *builder, index int) {
-		worker.applyToChildren(plan.tasks[index].parent, plan.tasks[index].replacements, plan.taskWrites)
+		task := &plan.tasks[index]
+		worker.applyToChildren(task.parent, task.replacements, plan.taskWrites)
+		for position := range task.replacements {
+			task.replacements[position].tree.completeHash()
+		}
 	})
 	for _, divided := range slices.Backward(plan.nodes) {
 		*divided.tree = b.replaceChildren(*divided.tree, divided.replacements)
