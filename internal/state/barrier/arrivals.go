@@ -174,15 +174,25 @@ func (r *Round) storeArrivalSet(next arrivalSet) {
 	r.arrivalSets.checksum += next.computeChecksum()
 	r.arrivalSets.byteCount += arrivalSetBytes
 	r.arrivalSets.byteCount += callerBytes * uint64(len(next.callers)-len(previous.callers))
-	for removed, added := previous.callers, next.callers; len(removed)+len(added) > 0; {
+	for removed, added := skipEqualRanks(previous.callers, next.callers); len(removed)+len(added) > 0; {
 		rank := min(getFirstRank(removed), getFirstRank(added))
 		removedCount, addedCount := countLeadingCallers(removed, rank), countLeadingCallers(added, rank)
-		if !slices.Equal(removed[:removedCount], added[:addedCount]) {
-			r.replaceCallers(next.id, rank, removed[:removedCount], added[:addedCount])
-		}
-		removed, added = removed[removedCount:], added[addedCount:]
+		r.replaceCallers(next.id, rank, removed[:removedCount], added[:addedCount])
+		removed, added = skipEqualRanks(removed[removedCount:], added[addedCount:])
 	}
 	r.updateDeadline()
+}
+
+// skipEqualRanks removes the leading ranks that have the same callers in both sorted lists.
+func skipEqualRanks(left, right []wire.Caller) (_, _ []wire.Caller) {
+	count, maxCount := 0, min(len(left), len(right))
+	for count < maxCount && left[count] == right[count] {
+		count++
+	}
+	for rank := min(getFirstRank(left[count:]), getFirstRank(right[count:])); count > 0 && left[count-1].Rank() == rank; {
+		count--
+	}
+	return left[count:], right[count:]
 }
 
 func (r *Round) unindexArrivalSet(previous arrivalSet) {
