@@ -56,6 +56,8 @@ func (x *commitIndex) locateLink(number uint64) *link {
 	return &x.pages[number/linksPerPage-x.firstNumber/linksPerPage][number%linksPerPage]
 }
 
+func (x *commitIndex) locateHead(hash uint64) *uint32 { return &x.heads[hash&uint64(len(x.heads)-1)] }
+
 // findCandidates yields the numbers of the records that may have hash, the newest first.
 func (x *commitIndex) findCandidates(hash uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
@@ -69,7 +71,7 @@ func (x *commitIndex) findCandidates(hash uint64) iter.Seq[uint64] {
 
 // findNewest returns the number of the first record in the chain of hash, or 0.
 func (x *commitIndex) findNewest(hash uint64) uint64 {
-	distance := uint64(uint32(x.nextNumber) - x.heads[hash&uint64(len(x.heads)-1)])
+	distance := uint64(uint32(x.nextNumber) - *x.locateHead(hash))
 	return x.subtractDistance(x.nextNumber, distance)
 }
 
@@ -94,7 +96,7 @@ func (x *commitIndex) addRecord(hash uint64, offset int) {
 	if x.nextNumber/linksPerPage-x.firstNumber/linksPerPage == uint64(len(x.pages)) {
 		x.pages = append(x.pages, new([linksPerPage]link))
 	}
-	*x.locateLink(x.nextNumber), x.heads[hash&uint64(len(x.heads)-1)] = link(added), uint32(x.nextNumber)
+	*x.locateLink(x.nextNumber), *x.locateHead(hash) = link(added), uint32(x.nextNumber)
 	x.nextNumber++
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/prefetch"
 )
 
 // A merged commit applies each part as a commit of its own, but adds one deduplication record for all of them: its
@@ -91,9 +92,16 @@ func (t *Table) indexParts(manifest *commitRecord, offset int) {
 	if len(t.parts.heads) == 0 {
 		t.parts.heads = make([]uint32, min(1<<bits.Len64(t.limits.RecordCount), maxPartHeadCount))
 	}
+	hashes := t.partHashes[:0]
 	for partHash := range manifest.listPartHashes() {
-		t.parts.addRecord(maphash.Comparable(t.seed, partHash), offset)
-		t.active.partCount++
-		t.totalBytes += partLinkBytes
+		hash := maphash.Comparable(t.seed, partHash)
+		prefetch.Value(t.parts.locateHead(hash))
+		hashes = append(hashes, hash)
 	}
+	for _, hash := range hashes {
+		t.parts.addRecord(hash, offset)
+	}
+	t.partHashes = hashes
+	t.active.partCount += uint64(len(hashes))
+	t.totalBytes += partLinkBytes * uint64(len(hashes))
 }

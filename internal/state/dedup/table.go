@@ -130,10 +130,11 @@ type Table struct {
 	// parts has, for each part of a manifest, a link with that manifest's offset. It has no heads before the first.
 	parts commitIndex
 
-	codec   wire.Codec
-	record  commitRecord
-	encoded []byte
-	cursors []uint64 // reused by PrefetchChains
+	codec      wire.Codec
+	record     commitRecord
+	encoded    []byte
+	cursors    []uint64 // reused by PrefetchChains
+	partHashes []uint64 // reused by indexParts
 }
 
 // NewTable returns an empty table.
