@@ -123,7 +123,6 @@ func New(loop event.Loop, config Config) *Broker {
 	parts.forwarder = forwarder{upstream: b.upstream, getExpiry: config.GetExpiry}
 	parts.Puller = fetch.NewPuller(loop, b.server.Head, b.server.Waiters.GetLowestVersion, parts.sendPull)
 	parts.commitTable = commitTable{loop: loop, upstream: b.upstream, commits: map[xxh3.Uint128]*forwardedCommit{}}
-	parts.spacingTimer = loop.NewTimer(parts.burstWindow.EndSpacing)
 	parts.Runner = survey.Runner{Loop: loop, LoadTopology: config.LoadTopology, QueryStatus: parts.CollectStatus}
 	parts.WaitLister = survey.WaitLister{Loop: loop, Upstream: b.upstream, Random: config.Random}
 	b.divideSpareBytes()

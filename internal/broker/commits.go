@@ -45,12 +45,11 @@ type commitTable struct {
 	upstream *upstream.Upstream
 	// isTop is set if the cluster file makes a member the parent. The windows apply to
 	// a member's child: burstWindow to merged commits, and window to the other small ones.
-	isTop        bool
-	refusals     refusalCache
-	window       flow.Window
-	burstWindow  flow.BurstWindow
-	spacingTimer event.Timer
-	hedgeGate    flow.HedgeGate
+	isTop       bool
+	refusals    refusalCache
+	window      flow.Window
+	burstWindow flow.BurstWindow
+	hedgeGate   flow.HedgeGate
 	// commits holds the open calls by the hash of their bodies. The links' limits bound it.
 	commits map[xxh3.Uint128]*forwardedCommit
 	// hedgeableBytes is the total size of their copied bodies.
@@ -148,7 +147,7 @@ func (t *commitTable) forwardUnlessRefused(r *server.Request, message *wire.Comm
 func (t *commitTable) startAttempt(body []byte, done func(*wire.CommitReply, error)) commitAttempt {
 	attempt := commitAttempt{done: done, cost: t.measureCost(body), startTime: t.loop.TurnTime()}
 	if attempt.cost.mergedBytes > 0 {
-		t.burstWindow.StartRequest(attempt.cost.mergedBytes, attempt.startTime)
+		t.burstWindow.StartRequest(attempt.cost.mergedBytes)
 	} else if attempt.cost.unitCount > 0 {
 		attempt.isSampled = t.hedgeGate.StartSample(attempt.startTime)
 		t.window.StartRequest(attempt.cost.unitCount)
@@ -166,14 +165,16 @@ func (t *commitTable) finishAttempt(attempt commitAttempt, reply *wire.CommitRep
 	if attempt.isSampled {
 		t.hedgeGate.FinishSample(now, err)
 	}
-	if err == nil {
-		t.burstWindow.ObserveLatency(now-attempt.startTime, now)
-	}
 	if attempt.cost.mergedBytes == 0 {
 		t.window.FinishRequest(attempt.cost.unitCount, attempt.startTime, now, err)
-	} else if spacing := t.burstWindow.FinishRequest(attempt.cost.mergedBytes, attempt.startTime, now, err); spacing > 0 {
-		t.spacingTimer.Reset(spacing)
+		return
 	}
+	var results kv.PackedResults
+	if err == nil {
+		results = reply.Results
+	}
+	result, isApplied := wire.UnpackMergedResult(results)
+	t.burstWindow.FinishRequest(attempt.cost.mergedBytes, result.WaitedBytes, isApplied)
 }
 
 // Commit implements server.Backend.

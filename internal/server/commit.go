@@ -13,13 +13,16 @@ type committer struct {
 	access *authorizer
 	broker BrokerBackend // nil on a member
 	rates  *rateTable
-	// forward calls Backend.Commit, and answers the request.
+	// admissions is used only on a member.
+	admissions *sharedAdmissionQueue
+	// commit is Backend.Commit. forward calls it, and answers the request.
+	commit  func(*wire.Commit, func(*wire.CommitReply, error)) func()
 	forward func(*Request, *wire.Commit)
 	codec   wire.Codec
 }
 
 func newCommitter(head *Head, access *authorizer, broker BrokerBackend, commit func(*wire.Commit, func(*wire.CommitReply, error)) func()) *committer {
-	return &committer{head: head, access: access, broker: broker, forward: func(r *Request, message *wire.Commit) {
+	return &committer{head: head, access: access, broker: broker, commit: commit, forward: func(r *Request, message *wire.Commit) {
 		r.enterStage(stageBackend)
 		r.retain()
 		r.withdraw = commit(message, r.finishCommit)

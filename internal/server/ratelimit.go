@@ -161,5 +161,9 @@ func (c *committer) forwardWithinRate(r *Request, message *wire.Commit) {
 			}
 		}
 	}
-	c.forward(r, message)
+	if len(message.Body) <= wire.MaxSmallCommitBytes && wire.IsMergedBody(message.Body) {
+		c.forwardMergedCommit(r, message)
+	} else {
+		c.forward(r, message)
+	}
 }

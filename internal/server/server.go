@@ -32,6 +32,8 @@ type Options struct {
 	AnnounceInterval time.Duration
 	// PendingBytes bounds the memory of unanswered requests. Zero selects the default.
 	PendingBytes int
+	// MinAdmittedBytes is the least limit of the Group's flow.AdmissionQueue. Zero selects the default, and a small value exercises the queue.
+	MinAdmittedBytes int
 	// Memory is the memory budget of the server's loop. Nil selects one of its own.
 	Memory *budget.MemoryBudget
 	// ReadPath selects how point reads are answered. Empty selects ReadPathEntries.
@@ -110,6 +112,7 @@ type Server struct {
 func New(loop event.Loop, backend Backend, options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.Group = cmp.Or(options.Group, new(Group))
+	options.Group.admissions.MinLimitBytes = options.MinAdmittedBytes
 	head := &Head{Policy: &kv.Policy{}}
 	broker, _ := backend.(BrokerBackend)
 	s := &Server{Head: head, Background: event.NewBackgroundQueue(loop), loop: loop, backend: backend, broker: broker, options: options}
@@ -137,7 +140,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.keyWaits = &keyWaitTable{loop: loop, head: head, memory: s.memory, reads: s.reads, waitForKey: backend.WaitForKey, byKey: map[string]*keyWait{}}
 	s.commits = newCommitter(head, s.access, broker, backend.Commit)
 	s.requests.rates = newRateTable(loop, head, backend, &options.Group.rates)
-	s.commits.rates = s.requests.rates
+	s.commits.rates, s.commits.admissions = s.requests.rates, &options.Group.admissions
 	s.arrivalSets = newArrivalSetTable(s.requests, options.Random, backend.Arrive)
 	s.fences = newFenceTable(s.requests, s.commits, s.arrivalSets)
 	s.renewals = newRenewalMerger(loop, backend.Renew)
@@ -214,8 +217,9 @@ func (s *Server) Reconfigure(options Options) {
 // Group lists the servers of one process: a member's frontends, or a broker's only server. The zero
 // value is empty. New adds to it, and it must not change once any of its servers has a connection.
 type Group struct {
-	servers []*Server
-	rates   rateLimiter
+	servers    []*Server
+	rates      rateLimiter
+	admissions sharedAdmissionQueue
 }
 
 // Size returns the number of servers.

@@ -161,6 +161,9 @@ func (m *memberNode) startProcess() {
 	for range s.settings.FrontendCount {
 		loop := process.NewLoop()
 		options := server.Options{Logger: config.Logger, AnnounceInterval: s.settings.AnnounceInterval, Group: servers}
+		if s.settings.FrontendCount > 1 {
+			options.MinAdmittedBytes = 1
+		}
 		loop.Listen(event.ServiceStore, frontend.New(loop, replica, options, s.newRandom()).Accept)
 	}
 	m.loop.Post(replica.Start)

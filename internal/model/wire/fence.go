@@ -79,6 +79,18 @@ func IsMergedBody(body []byte) bool {
 	return conditionCount == 0 && operationCount == 1 && kind == uint64(operationMerged)
 }
 
+// ScanMergedCommit returns the User, the barrier's name and the first key of the first part of an encoded merged commit.
+// The results are arbitrary if body is malformed.
+func ScanMergedCommit(body []byte) (user uint32, name, firstKey []byte) {
+	head, _ := visitCommit(body, func(kv.Condition) {}, func(merged kv.Operation, _ int) {
+		var firstPart []byte
+		(&Codec{buffer: merged.Value, isDecoding: true, isImmutable: true}).Bytes(&firstPart)
+		_, firstKey = ScanCommit(firstPart)
+		name = []byte(merged.Key)
+	})
+	return head.User, name, firstKey
+}
+
 // MergedResult is the CommitReply.Results of a merged commit.
 type MergedResult struct {
 	// Round and LogTime are those of a ReadIndexReply that follows the parts.
@@ -86,21 +98,25 @@ type MergedResult struct {
 	LogTime time.Duration
 	// LastEndVersion is at least the version at which the barrier's previous round was released or deleted.
 	LastEndVersion uint64
+	// WaitedBytes of other merged commits entered the log while this one waited at the member. It is zero in the state machine's record.
+	WaitedBytes int
 	// SkippedIndexes lists the parts that were not applied, in order. A Commit of such a part gets its outcome.
 	SkippedIndexes []int64
 }
 
 // Pack returns the result's encoding.
 func (r MergedResult) Pack() kv.PackedResults {
-	return append(kv.PackedResults{int64(r.Round), int64(r.LogTime), int64(r.LastEndVersion)}, r.SkippedIndexes...)
+	return append(kv.PackedResults{int64(r.Round), int64(r.LogTime), int64(r.LastEndVersion), int64(r.WaitedBytes)}, r.SkippedIndexes...)
 }
 
 // UnpackMergedResult is the inverse of Pack.
 func UnpackMergedResult(packed kv.PackedResults) (result MergedResult, isValid bool) {
-	if len(packed) < 3 {
+	if len(packed) < 4 {
 		return result, false
 	}
-	return MergedResult{Round: uint64(packed[0]), LogTime: time.Duration(packed[1]), LastEndVersion: uint64(packed[2]), SkippedIndexes: packed[3:]}, true
+	return MergedResult{
+		Round: uint64(packed[0]), LogTime: time.Duration(packed[1]), LastEndVersion: uint64(packed[2]), WaitedBytes: int(packed[3]), SkippedIndexes: packed[4:],
+	}, true
 }
 
 // Fence is the first attempt of a Commit, and then an Arrive of one rank. It needs Welcome.MergerID.
