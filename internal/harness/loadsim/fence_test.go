@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,19 +24,23 @@ var (
 	hasStealTime    = flag.Bool("steal", false, "give every host steal time in BenchmarkFence")
 )
 
-const fenceBarrierName = "job/large-exchange/addresses"
+const (
+	fenceBarrierName = "job/large-exchange/addresses"
+	// A job of one rank starts beside the large one in each smallJobInterval.
+	smallJobInterval = 2 * time.Millisecond
+)
 
 // fence publishes the address of rank, and calls done when the barrier releases it.
-func (c *client) fence(rank, size int, done func()) {
+func (c *client) fence(name string, rank, size int, done func()) {
 	cluster := c.load.cluster
 	body := wire.CommitBody{
-		ID:          wire.NewPartID(wire.ComputeMergeGroup(c.mergerID, fenceBarrierName), wire.CommitID{Sequence: uint64(rank)}),
+		ID:          wire.NewPartID(wire.ComputeMergeGroup(c.mergerID, name), wire.CommitID{Sequence: uint64(rank)}),
 		RecentIndex: c.logIndex,
 		Txn:         kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: string(formatAddressKey(rank)), Value: cluster.DrawValue(addressBytes)}}},
 	}
 	request := &wire.Fence{
 		Commit: wire.Commit{Timeout: wire.MaxFenceTimeout, Body: c.load.codec.Append(nil, &body)},
-		Name:   fenceBarrierName, Rank: uint32(rank), Size: uint32(size), Ticket: cluster.Random.Uint64(),
+		Name:   name, Rank: uint32(rank), Size: uint32(size), Ticket: cluster.Random.Uint64(),
 	}
 	var reply wire.FenceReply
 	var finishArrival func()
@@ -72,8 +77,22 @@ func BenchmarkFence(b *testing.B) {
 		sentBytes, size := leader.Machine.SentBytes, len(c.Leaves)**fenceRankCount
 		waitingCount := size
 		for rank := range size {
-			c.Schedule(c.DrawDuration(0, *fenceSpread+1), func() { c.load.clients[rank%len(c.Leaves)].fence(rank, size, func() { waitingCount-- }) })
+			c.Schedule(c.DrawDuration(0, *fenceSpread+1), func() {
+				c.load.clients[rank%len(c.Leaves)].fence(fenceBarrierName, rank, size, func() { waitingCount-- })
+			})
 		}
+		var smallJobTimes []time.Duration
+		var startSmallJob func()
+		startSmallJob = func() {
+			jobStartTime := c.Now()
+			c.load.clients[c.Random.IntN(len(c.Leaves))].fence(fmt.Sprintf("job/%d/addresses", jobStartTime), 0, 1, func() {
+				smallJobTimes = append(smallJobTimes, c.Now()-jobStartTime)
+			})
+			if waitingCount > 0 {
+				c.Schedule(smallJobInterval, startSmallJob)
+			}
+		}
+		startSmallJob()
 		if !c.RunUntil(time.Minute, func() bool { return waitingCount == 0 }) {
 			b.Fatalf("%d of %d ranks still wait after a minute", waitingCount, size)
 		}
@@ -84,6 +103,9 @@ func BenchmarkFence(b *testing.B) {
 		b.ReportMetric(float64(after.ParentConnections-before.ParentConnections), "moves")
 		b.ReportMetric(float64(after.Elections-before.Elections), "elections")
 		c.Run(settleTime)
+		slices.Sort(smallJobTimes)
+		b.ReportMetric(smallJobTimes[len(smallJobTimes)/2].Seconds()*1000, "small-fence-p50-ms")
+		b.ReportMetric(smallJobTimes[len(smallJobTimes)*99/100].Seconds()*1000, "small-fence-p99-ms")
 		b.ReportMetric(c.Handoffs().MeasureQuantile(0.5, startTime, endTime).Seconds()*1000, "handoff-p50-ms")
 		b.ReportMetric(min(c.Handoffs().MeasureQuantile(0.99, startTime, endTime), time.Hour).Seconds()*1000, "handoff-p99-ms")
 	}
