@@ -112,7 +112,7 @@ func (w *worker) runLeases(load context.Context) {
 		leasedKey, expiringKey := fmt.Sprint("leased/", id), fmt.Sprint("expiring/", id)
 		lease, err := w.session.GrantLease(load, 2*time.Second)
 		if err != nil {
-			w.checkCallError("GrantLease", err, client.ErrOutcomeUnknown, client.ErrLeaseExpired, client.ErrLeaseUnconfirmed)
+			w.checkCallError("GrantLease", err, client.ErrOutcomeUnknown)
 			// A slow grant can fail at its first renewal, after it has been applied.
 			w.accountForVersions(0, client.ErrOutcomeUnknown)
 			continue

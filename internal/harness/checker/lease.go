@@ -137,6 +137,9 @@ func (c *checker) checkLease(grant *Operation, calls []*Operation) {
 			if !mayBeRevoked && call.End < lastRenewal.Start+ttl-leaseClockSlack {
 				c.addViolation(RuleLeaseEarly, call, "the lease has ended, although its TTL of %v began with %v", ttl, lastRenewal)
 			}
+		case call.IsLeaseUnconfirmed && call.End < grant.Start+ttl:
+			// The client's Lease does not learn of the recorded renewals, so only the grant bounds this error.
+			c.addViolation(RuleLeaseEarly, call, "the lease is unconfirmed, although its TTL of %v began with %v", ttl, grant)
 		case !call.hasSucceeded():
 		case ending != nil:
 			c.addViolation(RuleLeaseRevived, call, "the lease had ended in %v", ending)

@@ -27,6 +27,9 @@ func TestLockRules(t *testing.T) {
 	}
 	newRenewal := func() *Operation { return &Operation{Request: Request{Kind: KindRenew, Lease: 1}} }
 	failedUnlock := &Operation{Request: newUnlock(0).Request, Response: NewErrorResponse(kv.ErrOutcomeUnknown)}
+	newUnconfirmedLock := func() *Operation {
+		return &Operation{Request: newLock(1, 0, 0).Request, Response: Response{Error: "lease may have expired", IsLeaseUnconfirmed: true}}
+	}
 	revocation := newLeaseCommit(kv.Operation{Kind: kv.OperationRevokeLease, Lease: 1}, 4)
 	// Each call lasts 1 ms, so those that start within 1 ms overlap.
 	for name, test := range map[string]struct {
@@ -45,6 +48,8 @@ func TestLockRules(t *testing.T) {
 		"stale session":                 {calls{second: newLock(1, 3, 3), 2 * second: newUnlock(5), 2*second + 1: newLock(2, 4, 4)}, map[Rule]int{RuleLockHandover: 1}},
 		"lower token of a later call":   {calls{second: newLock(2, 4, 4), 20 * second: newLock(1, 3, 5)}, map[Rule]int{RuleLockOrder: 2}},
 		"lower token of a later holder": {calls{second: newLock(2, 4, 4), second + 1: newLock(1, 3, 5)}, map[Rule]int{RuleLockOrder: 1}},
+		"unconfirmed after the TTL":     {calls{11 * second: newUnconfirmedLock()}, nil},
+		"unconfirmed before the TTL":    {calls{9 * second: newUnconfirmedLock()}, map[Rule]int{RuleLeaseEarly: 1}},
 		"equal tokens": {
 			calls{20 * second: newLock(1, 3, 3), 20*second + 1: newLock(2, 3, 5)}, map[Rule]int{RuleVersionReused: 1},
 		},
