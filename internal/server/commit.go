@@ -65,6 +65,7 @@ func (c *committer) admitCommit(r *Request, message *wire.Commit) bool {
 }
 
 func (c *committer) submitClientCommit(r *Request, message *wire.Commit) {
+	r.isOccasional = wire.IsOccasionalBody(message.Body)
 	if c.rates.needsReservation(r, message) {
 		c.rates.enqueueCommit(r, message, func() { c.submitCommit(r, message) })
 	} else {

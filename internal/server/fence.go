@@ -84,6 +84,7 @@ func (t *fenceTable) reset() {
 
 func (t *fenceTable) serveFence(r *Request, message *wire.Fence) {
 	body := message.Commit.Body
+	r.isOccasional = wire.IsOccasionalBody(body)
 	if !r.proceed(kv.ValidateBarrier(message.Name, int(message.Rank), int(message.Size))) ||
 		!r.proceed(kv.CheckLimit("size of a fence's merged transaction in bytes", len(body), wire.MaxPartBytes)) {
 		return

@@ -41,14 +41,23 @@ type rateTable struct {
 	// reserver is nil on a member, and limiter is used only there.
 	reserver RateReserver
 	limiter  *rateLimiter
-	// endTimes has, for each user, the time until which a commit enters a queue.
-	endTimes   map[uint32]time.Duration
+	// endTimes has the time until which a commit of each class enters a queue.
+	endTimes   map[rateClass]time.Duration
 	queues     map[rateQueueKey]*rateQueue
 	queueBytes int
 }
 
+// rateClass separates a user's occasional commits and fences, which the default limit exempts, from its streams.
+// So they wait only after one of them was refused, as by the rate of a grant.
+type rateClass struct {
+	user         uint32
+	isOccasional bool
+}
+
+func (r *Request) getRateClass() rateClass { return rateClass{r.GetRestrictedUser(), r.isOccasional} }
+
 type rateQueueKey struct {
-	user uint32
+	rateClass
 	// prefixes is an encoding of rateQueue.prefixes.
 	prefixes string
 	isLarge  bool
@@ -92,7 +101,7 @@ type queuedCommit struct {
 func newRateTable(loop event.Loop, head *Head, backend Backend, limiter *rateLimiter) *rateTable {
 	reserver, _ := backend.(RateReserver)
 	return &rateTable{
-		loop: loop, head: head, reserver: reserver, limiter: limiter, endTimes: map[uint32]time.Duration{}, queues: map[rateQueueKey]*rateQueue{},
+		loop: loop, head: head, reserver: reserver, limiter: limiter, endTimes: map[rateClass]time.Duration{}, queues: map[rateQueueKey]*rateQueue{},
 	}
 }
 
@@ -112,23 +121,23 @@ func (t *rateTable) observeError(r *Request, err error) {
 	if t.reserver == nil || kv.CodeOf(err) != kv.CodeOverloaded || r.connection.isBroker() || r.receiveReply != nil || t.head.Policy.Version == 0 {
 		return
 	}
-	user, now := r.GetRestrictedUser(), t.loop.TurnTime()
-	if t.endTimes[user] == 0 {
-		maps.DeleteFunc(t.endTimes, func(_ uint32, endTime time.Duration) bool { return endTime <= now })
+	class, now := r.getRateClass(), t.loop.TurnTime()
+	if t.endTimes[class] == 0 {
+		maps.DeleteFunc(t.endTimes, func(_ rateClass, endTime time.Duration) bool { return endTime <= now })
 	}
-	t.endTimes[user] = max(t.endTimes[user], now+rateQueueLinger)
+	t.endTimes[class] = max(t.endTimes[class], now+rateQueueLinger)
 }
 
 // needsReservation reports whether a client's commit must pass enqueueCommit. The leader cannot refuse a large one, which may bypass its servers.
 func (t *rateTable) needsReservation(r *Request, message *wire.Commit) bool {
-	user := r.GetRestrictedUser()
-	return t.reserver != nil && (t.loop.TurnTime() < t.endTimes[user] || user != 0 && len(message.Body) > wire.MaxSmallCommitBytes)
+	class := r.getRateClass()
+	return t.reserver != nil && (t.loop.TurnTime() < t.endTimes[class] || class.user != 0 && len(message.Body) > wire.MaxSmallCommitBytes)
 }
 
 // enqueueCommit calls resume at the commit's reserved time, unless r finishes first.
 func (t *rateTable) enqueueCommit(r *Request, message *wire.Commit, resume func()) {
 	prefixes := listWrittenGrants(r.connection.account, message.Body)
-	key := rateQueueKey{r.GetRestrictedUser(), fmt.Sprintf("%q", prefixes), len(message.Body) > wire.MaxSmallCommitBytes}
+	key := rateQueueKey{r.getRateClass(), fmt.Sprintf("%q", prefixes), len(message.Body) > wire.MaxSmallCommitBytes}
 	added := &queuedCommit{queue: t.queues[key], request: r, callCount: wire.MeasureCommit(message.Body).CallCount, resume: resume}
 	added.byteCount = min(len(message.Body), wire.MaxSmallCommitBytes) + requestOverheadBytes
 	added.lastSendTime = r.deadline - min(message.Timeout/outcomeTimeDivisor, maxOutcomeTime)
@@ -231,7 +240,7 @@ func (q *rateQueue) adoptReservation(reply *wire.ReserveReply, err error) {
 		q.requestTime = now + min(reply.Delay, flow.MaxReservationDelay)
 		q.next = reservation{count: int(reply.Count), sendTime: q.requestTime, interval: reply.Interval}
 		if reply.Delay > 0 || q.next.count < q.callCount {
-			t.endTimes[q.key.user] = max(t.endTimes[q.key.user], q.requestTime+rateQueueLinger)
+			t.endTimes[q.key.rateClass] = max(t.endTimes[q.key.rateClass], q.requestTime+rateQueueLinger)
 		}
 	}
 	q.releaseCommits()

@@ -26,6 +26,8 @@ type Request struct {
 	deadline    time.Duration
 	cost        int
 	isFinished  bool
+	// isOccasional is wire.IsOccasionalBody of a client's commit or fence.
+	isOccasional bool
 	// commitBodyBytes is part of cost. See retain for referenceCount, which includes one until the request finishes.
 	commitBodyBytes, referenceCount int
 	// minVersion is the least version that may answer the request, as far as it is known.

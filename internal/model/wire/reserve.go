@@ -84,6 +84,13 @@ func (id *CommitID) isOccasional() bool {
 	return id.Sequence <= kv.MaxOccasionalCommits || id.IsPart() || string(id.Client[len(id.Client)-len(occasionalMarker):]) == occasionalMarker
 }
 
+// IsOccasionalBody is CommitLoad.IsOccasional of an encoded CommitBody, in constant time.
+func IsOccasionalBody(body []byte) bool {
+	var head CommitBody
+	head.codeHead(&Codec{buffer: body, isDecoding: true})
+	return head.ID.isOccasional()
+}
+
 // MeasureCommit describes an encoded CommitBody, in constant memory. The result is arbitrary if body is malformed.
 func MeasureCommit(body []byte) CommitLoad {
 	load, isFirst := CommitLoad{CallCount: 1}, true
