@@ -48,7 +48,9 @@ func (l *Load) runLockContender(id checker.SessionID) {
 	l.runLockScript(id, checker.LockScript{Random: random, RetriesUnlock: true}, 0, func(operation *checker.Operation) {
 		if operation.Kind == checker.KindLeaseCommit {
 			contender.closeLease()
-			contender.session = drawElement(random, l.allClients).NewSession()
+			if isGrant := operation.Lease == 0; isGrant {
+				contender.session = drawElement(random, l.allClients).NewSession()
+			}
 		}
 		ctx, cancel := l.newCallContext(operation)
 		defer cancel()
