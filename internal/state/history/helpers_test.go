@@ -28,7 +28,8 @@ func (d *driver) applyCommits(commits ...[]kv.Operation) *Update {
 	for _, operations := range commits {
 		d.version++
 		body := new(wire.Codec).Append(nil, &wire.CommitBody{Txn: kv.Txn{Operations: operations}})
-		update.Commits, update.EntryBytes = append(update.Commits, Commit{d.version, body}), update.EntryBytes+uint64(len(body))
+		update.Commits.Add(d.version, body, nil)
+		update.EntryBytes += uint64(len(body))
 		var set txn.WriteSet
 		set.ReplayOperations(d.editor, operations, d.version)
 		for _, write := range set.Writes {

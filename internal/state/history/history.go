@@ -15,11 +15,8 @@ import (
 // pinCheckDivisor sets the part of Limits.PinBytes that updates may replace between two comparisons of the pins with it.
 const pinCheckDivisor = 64
 
-// Estimates of the memory that History's own records take.
-const (
-	windowEntryBytes   = 256
-	appliedCommitBytes = 32
-)
+// windowEntryBytes estimates the memory that History's own record of a snapshot takes.
+const windowEntryBytes = 256
 
 // windowEntry is a published snapshot. The fields about its successor are zero in the newest.
 type windowEntry struct {
@@ -30,7 +27,7 @@ type windowEntry struct {
 
 	supersededAt time.Duration
 	// successorWrites leads from this snapshot to the next, through the unpublished versions.
-	successorWrites []Commit
+	successorWrites CommitList
 	retainedBytes   uint64
 	// writeBytes is the part of retainedBytes that successorWrites takes.
 	writeBytes uint64
@@ -110,7 +107,7 @@ func (h *History) Add(update *Update, now time.Duration) {
 	case update.Version != update.PreviousVersion:
 		previous := &h.window[len(h.window)-1]
 		previous.supersededAt, previous.successorWrites = now, update.Commits
-		previous.writeBytes, previous.isProtected = update.EntryBytes+appliedCommitBytes*uint64(cap(update.Commits)), update.IsProtected
+		previous.writeBytes, previous.isProtected = update.EntryBytes+update.Commits.measureBytes(), update.IsProtected
 		previous.retainedBytes = windowEntryBytes + update.Replaced.Bytes + previous.writeBytes
 		h.windowBytes += previous.retainedBytes
 		h.uncheckedBytes += previous.retainedBytes
@@ -300,15 +297,15 @@ func replayWrites(base windowEntry, version uint64) (tree.Tree, uint64) {
 		set       txn.WriteSet
 	)
 	editor := base.tree.Edit()
-	for _, commit := range base.successorWrites {
-		if commit.Version > version {
+	for commitVersion, encoded := range base.successorWrites.iterateCommits() {
+		if commitVersion > version {
 			break
 		}
-		if err := codec.Parse(commit.Body, &body); err != nil {
+		if err := codec.Parse(encoded, &body); err != nil {
 			panic("statemachine: the data of an applied entry changed in memory")
 		}
-		transferredBytes := set.ReplayOperations(editor, body.Txn.Operations, commit.Version)
-		bodyBytes += uint64(len(commit.Body) + transferredBytes) // Copies are not in the body.
+		transferredBytes := set.ReplayOperations(editor, body.Txn.Operations, commitVersion)
+		bodyBytes += uint64(len(encoded) + transferredBytes) // Copies are not in the body.
 	}
 	computed, replacedBytes := editor.Finish()
 	// Deleted data is replaced, but is no part of the computed tree.

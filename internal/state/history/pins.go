@@ -37,7 +37,7 @@ type pin struct {
 	// divergedBytes estimates the size of its nodes that the newest tree does not share.
 	divergedBytes uint64
 	// successorWrites is set for a protected snapshot that left the window early. ownBytes includes it.
-	successorWrites []Commit
+	successorWrites CommitList
 }
 
 // PinHolder identifies a caller that releases its pins. It must be comparable.
@@ -212,7 +212,7 @@ func (s *pinSet) searchVersion(version uint64) (int, bool) {
 func (s *pinSet) findBase(version uint64) *pin {
 	index, _ := s.searchVersion(version)
 	for index--; index >= 0; index-- {
-		if p := &(*s)[index]; len(p.successorWrites) > 0 && version <= p.successorWrites[len(p.successorWrites)-1].Version {
+		if p := &(*s)[index]; p.successorWrites.reachesVersion(version) {
 			return p
 		}
 	}
@@ -307,7 +307,7 @@ func (s *pinSet) chargeWholeTrees() (replacedTotal uint64) {
 	for index := range *s {
 		p := &(*s)[index]
 		// The versions that successorWrites lead to may be above the new state.
-		p.generation, p.divergedBytes, p.successorWrites = 0, p.tree.Size().Footprint, nil
+		p.generation, p.divergedBytes, p.successorWrites = 0, p.tree.Size().Footprint, CommitList{}
 		replacedTotal = max(replacedTotal, p.replacedTotal+p.divergedBytes)
 	}
 	return replacedTotal

@@ -19,15 +19,9 @@ type Update struct {
 	IsProtected bool
 	// Keys and Prefixes were written or deleted since PreviousVersion. They may repeat.
 	Keys, Prefixes []string
-	Commits        []Commit
+	Commits        CommitList
 	// EntryBytes is the size of the log entries that Commits refers to.
 	EntryBytes uint64
 	// Replaced describes the previous tree's nodes that Tree does not share.
 	Replaced tree.Replacement
-}
-
-// Commit is what History needs to repeat a successful commit. Body is an encoded wire.CommitBody.
-type Commit struct {
-	Version uint64
-	Body    []byte
 }

@@ -5,7 +5,6 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
-	"holloway.example/rootcast/internal/state/history"
 	"holloway.example/rootcast/internal/state/txn"
 )
 
@@ -57,7 +56,7 @@ func (m *Machine) executeTxn(user uint32, request *kv.Txn, body []byte) wire.Com
 // body is an encoded wire.CommitBody that evaluates to writes.
 func (m *Machine) commitWrites(writes []txn.Write, body []byte) {
 	m.version++
-	m.pending.writes = append(m.pending.writes, history.Commit{Version: m.version, Body: body})
+	m.pending.writes.Add(m.version, body, m.entry)
 	m.keys.ApplyWrites(m.version, m.level)
 	for index := range writes {
 		if next := &writes[index]; next.Kind == txn.WriteDeletePrefix {

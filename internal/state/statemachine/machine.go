@@ -20,7 +20,6 @@ import (
 	"holloway.example/rootcast/internal/platform/prefetch"
 	"holloway.example/rootcast/internal/state/barrier"
 	"holloway.example/rootcast/internal/state/dedup"
-	"holloway.example/rootcast/internal/state/history"
 	"holloway.example/rootcast/internal/state/lease"
 	"holloway.example/rootcast/internal/state/policy"
 	"holloway.example/rootcast/internal/state/replicated"
@@ -55,6 +54,8 @@ type Machine struct {
 	leases   lease.Table
 
 	staged stagedBatch
+	// entry is the data of the entry that is being applied.
+	entry []byte
 
 	level        FeatureLevel
 	levelIndex   uint64
@@ -119,7 +120,9 @@ func (m *Machine) Apply(index uint64, data []byte) {
 		return
 	}
 	m.pending.entryBytes += uint64(len(data))
+	m.entry = data
 	m.applyEntry(time.Duration(min(elapsed, uint64(maxLogTime-m.logTime))), batch)
+	m.entry = nil
 }
 
 func (m *Machine) applyCommands(batch []byte) {
@@ -237,7 +240,7 @@ func (m *Machine) StartPublish() (finish func() *Update) {
 		PreviousVersion: m.version,
 		Keys:            make([]string, 0, len(update.Keys)*5/4),
 		Commits:         make([]CommitEvent, 0, len(update.Commits)*5/4),
-		writes:          make([]history.Commit, 0, len(update.writes)),
+		writes:          update.writes.NewSuccessor(),
 	}
 	build := m.keys.GetEditor().Seal(func(built tree.Tree, replaced tree.Replacement) {
 		m.publishState(state, built)

@@ -53,7 +53,7 @@ type Update struct {
 	// of a store's first version. Events and keys before it may have been skipped.
 	IsReset bool
 
-	writes []history.Commit
+	writes history.CommitList
 	// entryBytes is the size of the entries that writes refers to.
 	entryBytes uint64
 	// replaced describes the previous tree's nodes that Tree does not share.
