@@ -2,7 +2,10 @@
 // governor.go enforces the division. Package statemachine refuses growth past the quotas. See journal/memory-limit.md.
 package memory
 
-import "holloway.example/rootcast/internal/state/history"
+import (
+	"holloway.example/rootcast/internal/platform/slab"
+	"holloway.example/rootcast/internal/state/history"
+)
 
 const (
 	// The quota leaves nodeBytes/spareDivisor for what a checkpoint, a transfer or a backup retains while commits replace it.
@@ -12,6 +15,8 @@ const (
 	minSpareBytes = 1 << 30
 	// leaseCopyCount covers the copy of the leases that the head of a checkpoint retains.
 	leaseCopyCount = 2
+	// The growth of the history may keep a thread in page faults for 1/populationShareDivisor of the time.
+	populationShareDivisor = 8
 )
 
 // MinLimitBytes is the smallest limit whose heap holds the largest commits beside a full deduplication table.
@@ -39,7 +44,7 @@ func divideLimit(limitBytes uint64) budget {
 }
 
 func (b budget) describeHistoryMemory() history.Memory {
-	return history.Memory{LimitBytes: b.limitBytes, NodeBytes: b.nodeBytes}
+	return history.Memory{LimitBytes: b.limitBytes, NodeBytes: b.nodeBytes, GrowthRate: max(slab.MeasurePopulationRate()/populationShareDivisor, 1)}
 }
 
 // computeGrowthFactor returns the ratio of nodeBytes to the quota, which is between 4/3 and 2.

@@ -180,12 +180,3 @@ func (p *slabPool) takeRegionMemory(regionCount int) []byte {
 	}
 	return memory
 }
-
-// populateRegion backs memory with huge pages before commits need it: on a virtual machine, the
-// first touch of a page can take milliseconds. A kernel may refuse the advice.
-func populateRegion(memory []byte) {
-	// Each call holds the lock of the address space, so it covers only one huge page.
-	for offset := 0; offset < len(memory); offset += hugePageBytes {
-		_ = unix.Madvise(memory[offset:][:hugePageBytes], unix.MADV_POPULATE_WRITE)
-	}
-}

@@ -48,6 +48,7 @@ type History struct {
 	store       kv.StoreID
 	window      []windowEntry
 	windowBytes uint64
+	growth      growthPacer
 	pins        pinSet
 	// uncheckedBytes is what updates and new pins have added since the pins were last compared with their limits.
 	uncheckedBytes uint64
@@ -106,6 +107,7 @@ func (h *History) Add(update *Update, now time.Duration) {
 		h.evictPins(now)
 	case update.Version != update.PreviousVersion:
 		previous := &h.window[len(h.window)-1]
+		h.growth.refill(previous.tree.Size().Footprint+h.windowBytes, h.memory.GrowthRate, now)
 		previous.supersededAt, previous.successorWrites = now, update.Commits
 		previous.writeBytes, previous.isProtected = update.EntryBytes+update.Commits.measureBytes(), update.IsProtected
 		previous.retainedBytes = windowEntryBytes + update.Replaced.Bytes + previous.writeBytes

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/state/statetest"
 )
@@ -283,6 +284,31 @@ func TestDefaultLimitsFollowTheMemory(t *testing.T) {
 	statetest.RequireEqual(t, "window limit at a high rate", history.computeLimits().WindowBytes, 8<<30)
 	history.SetMemory(Memory{LimitBytes: 1 << 30, NodeBytes: 512 << 20})
 	statetest.RequireEqual(t, "limits", history.computeLimits(), Limits{10 * time.Second, 64 << 20, 448<<20 - windowEntryBytes*7/8, 4096})
+}
+
+func TestWindowGrowsAtTheGrowthRate(t *testing.T) {
+	const updateBytes, updateInterval, updateVersionCount = 4 << 20, 10 * time.Millisecond, 1000 // 400 MiB/s
+	d, history := newDriver(), New(Limits{})
+	history.Add(d.applyCommits(), 0)
+	var now time.Duration
+	requireWindowAfter := func(growthRate uint64, duration time.Duration, expectedMiB uint64) {
+		t.Helper()
+		history.SetMemory(Memory{LimitBytes: 128 << 30, NodeBytes: 100 << 30, GrowthRate: growthRate})
+		for end := now + duration; now < end; now, d.version = now+updateInterval, d.version+updateVersionCount {
+			history.Add(&Update{
+				Store: 1, PreviousVersion: d.version, Version: d.version + updateVersionCount, Tree: d.published,
+				Replaced: tree.Replacement{Bytes: updateBytes - windowEntryBytes},
+			}, now)
+		}
+		if actualMiB := history.windowBytes >> 20; actualMiB > expectedMiB+8 || actualMiB+8 < expectedMiB {
+			t.Fatalf("the window has %d MiB at %s, expected about %d", actualMiB, now, expectedMiB)
+		}
+	}
+	requireWindowAfter(1, time.Second, 256)
+	requireWindowAfter(30<<20, 20*time.Second, 256+600)
+	requireWindowAfter(1<<30, 10*time.Second, 4000)
+	// A window that has its memory keeps it, however slow new pages become.
+	requireWindowAfter(1, 20*time.Second, 4000)
 }
 
 func TestFinishedReadsDisplaceOnlyThoseOfTheirUser(t *testing.T) {

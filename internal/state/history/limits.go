@@ -42,10 +42,25 @@ type Memory struct {
 	LimitBytes uint64
 	// NodeBytes is the part of LimitBytes that is for the nodes of all trees.
 	NodeBytes uint64
+	// GrowthRate is the bytes a second by which the window may raise the size of all trees, or zero for no limit.
+	GrowthRate uint64
 }
 
 // defaultMemory is for a process that does not know its limit.
 var defaultMemory = Memory{LimitBytes: 4 << 30, NodeBytes: 1 << 62}
+
+// growthPacer is a token bucket for the size of the newest tree and the window together. A window that
+// grew faster than new pages become resident would make commits wait for page faults. See journal/peak-tail.md.
+type growthPacer struct {
+	allowedBytes uint64
+	refillTime   time.Duration
+}
+
+// refill adds the time until now at bytesPerSecond. usedBytes is the size that was last allowed, and at most baseWindowBytes accrue above it.
+func (p *growthPacer) refill(usedBytes, bytesPerSecond uint64, now time.Duration) {
+	addedBytes := uint64(min(max(now-p.refillTime, 0).Seconds()*float64(bytesPerSecond), baseWindowBytes))
+	p.allowedBytes, p.refillTime = min(max(p.allowedBytes, usedBytes)+addedBytes, usedBytes+baseWindowBytes), max(now, p.refillTime)
+}
 
 // computeLimits returns h.limits with its defaults. The window must not be empty.
 //
@@ -54,6 +69,9 @@ func (h *History) computeLimits() Limits {
 	newest := &h.window[len(h.window)-1]
 	treeBytes, memory := newest.tree.Size().Footprint, h.memory
 	neededBytes := baseWindowBytes + treeBytes/16 + (newest.version-h.window[0].version)*windowBytesPerVersion
+	if memory.GrowthRate != 0 {
+		neededBytes = min(neededBytes, max(baseWindowBytes+treeBytes/16, h.growth.allowedBytes-min(treeBytes, h.growth.allowedBytes)))
+	}
 	freeBytes := memory.NodeBytes - min(treeBytes+h.windowBytes, memory.NodeBytes)
 	return Limits{
 		Window:      h.limits.Window,
