@@ -17,7 +17,7 @@ const (
 	regionBytes    = 8 * hugePageBytes
 	slabsPerRegion = regionBytes / slabBytes
 	hugePageBytes  = 2 << 20
-	// maxMappingRegions bounds a mapping. Mappings grow geometrically, because mmap(2) waits while a page is being populated.
+	// maxMappingRegions bounds a mapping. Mappings grow geometrically, because mmap(2) waits for a page fault in the mapping that it extends.
 	maxMappingRegions = 64
 	// maxEarlySlabs bounds the slabs that are populated before they are needed: about two seconds of growth at peak.
 	maxEarlySlabs = 16 * slabsPerRegion

@@ -3,11 +3,11 @@ package slab
 import (
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
+	"unsafe"
 )
 
 const (
+	minPageBytes = 4 << 10
 	// initialPopulationTime is what a huge page takes on a virtual machine whose host has not backed it yet. A backed one takes 0.25 ms.
 	initialPopulationTime = 8 * time.Millisecond
 	// populationSampleCount is about the number of recent huge pages that populationTime averages.
@@ -30,13 +30,34 @@ func loadPopulationTime() time.Duration {
 }
 
 // populateRegion backs memory with huge pages before commits need it: on a virtual machine, the
-// first touch of a page can take milliseconds. A kernel may refuse the advice.
+// first touch of a page can take milliseconds.
 func populateRegion(memory []byte) {
-	// Each call holds the lock of the address space, so it covers only one huge page.
 	for offset := 0; offset < len(memory); offset += hugePageBytes {
 		start := time.Now()
-		_ = unix.Madvise(memory[offset:][:hugePageBytes], unix.MADV_POPULATE_WRITE)
+		touchPages((*[hugePageBytes]byte)(memory[offset:]))
 		mean := loadPopulationTime()
 		populationTime.Store(int64(mean + (time.Since(start)-mean)/populationSampleCount))
 	}
+}
+
+//go:linkname enterSyscall runtime.entersyscallblock
+func enterSyscall()
+
+//go:linkname exitSyscall runtime.exitsyscall
+func exitSyscall()
+
+// touchPages makes memory resident, and changes none of it, even while it is in use. MADV_POPULATE_WRITE would hold the
+// lock of the address space, for which the growth of the Go heap waits, and with it every allocation.
+//
+// To the runtime it is one system call, so a page fault neither occupies a P nor delays a collection. It must not grow its stack.
+//
+//go:nosplit
+//go:norace
+//go:nocheckptr
+func touchPages(memory *[hugePageBytes]byte) {
+	enterSyscall()
+	for offset := 0; offset < len(memory); offset += minPageBytes {
+		atomic.OrUint32((*uint32)(unsafe.Pointer(&memory[offset])), 0)
+	}
+	exitSyscall()
 }

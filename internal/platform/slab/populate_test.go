@@ -1,0 +1,37 @@
+package slab
+
+import (
+	"bytes"
+	"os"
+	"runtime"
+	"sync"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestPopulationKeepsConcurrentWrites(t *testing.T) {
+	memory, err := unix.Mmap(-1, 0, regionBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = unix.Munmap(memory) })
+	written := bytes.Repeat([]byte{0xa5}, regionBytes/2)
+	var group sync.WaitGroup
+	group.Go(func() { populateRegion(memory) })
+	group.Go(runtime.GC)
+	copy(memory, written)
+	group.Wait()
+
+	residency := make([]byte, regionBytes/os.Getpagesize())
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&memory[0])), regionBytes, uintptr(unsafe.Pointer(&residency[0]))); errno != 0 {
+		t.Fatal(errno)
+	}
+	if absentCount := bytes.Count(residency, []byte{0}); absentCount > 0 {
+		t.Errorf("%d of %d pages are not resident", absentCount, len(residency))
+	}
+	if !bytes.Equal(memory, append(written, make([]byte, regionBytes/2)...)) {
+		t.Error("the population changed the content of the region")
+	}
+}
