@@ -15,7 +15,7 @@ import (
 const (
 	// minGCPercent limits the garbage of a large heap. The tree is not part of the heap.
 	minGCPercent = 50
-	// minHeadroomBytes is the least allocation between two collections: about a second at peak.
+	// minHeadroomBytes is the least allocation between two collections: under half a second at peak.
 	minHeadroomBytes = 96 << 20
 	// gcPercentStep rounds the GC percent, because each change stops the world.
 	gcPercentStep = 25
@@ -33,11 +33,11 @@ const (
 	maxExcessBytes  = 128 << 20
 	excessTickCount = 4
 
-	// A collection starts once a headroom is used, and minCollectionInterval has passed. Only slackFactor times the
-	// headroom starts one sooner. The runtime's own goal is that far away, so that it makes no goroutine of the commit path
-	// assist a collection. See journal/commit-path-owner.md.
-	minCollectionInterval = time.Second
-	slackFactor           = 4
+	// A collection starts once a headroom is used, in every second tick at most. The runtime's own goal is slackFactor times as
+	// far away, so that it makes no goroutine of the commit path assist a collection. See journal/peak-tail.md.
+	slackFactor = 4
+	// The slack counts as unused after idleTime without a collection.
+	idleTime = 2 * time.Second
 
 	heapTuneInterval = 250 * time.Millisecond
 )
@@ -46,11 +46,6 @@ const (
 func computeGCPercent(liveBytes uint64) int {
 	percent := int(100 * minHeadroomBytes / max(liveBytes, minLiveBytes))
 	return max(minGCPercent, percent-percent%gcPercentStep)
-}
-
-// isCollectionDue reports whether allocatedBytes, in the time elapsed since the last collection, call for the next.
-func isCollectionDue(allocatedBytes, headroomBytes uint64, elapsed time.Duration) bool {
-	return allocatedBytes > headroomBytes && elapsed >= minCollectionInterval || allocatedBytes > slackFactor*headroomBytes
 }
 
 // excessTimer counts the consecutive ticks in which the heap had more than maxExcessBytes above its goal.
@@ -89,13 +84,13 @@ func tuneHeap(ctx context.Context) {
 		switch {
 		case cycleCount != previousCycles:
 			collectedNodeTotal, collectionTime = nodes.AllocatedBytes, time.Now()
-		case isCollectionDue(nodes.AllocatedBytes-collectedNodeTotal, max(minNodeHeadroomBytes, nodes.LiveBytes/nodeHeadroomDivisor), elapsed),
-			gcPercent > 0 && isCollectionDue(objectBytes-min(liveBytes, objectBytes), headroomBytes, elapsed):
+		case nodes.AllocatedBytes-collectedNodeTotal > max(minNodeHeadroomBytes, nodes.LiveBytes/nodeHeadroomDivisor),
+			gcPercent > 0 && objectBytes > liveBytes+headroomBytes:
 			runtime.GC()
 		}
 		previousCycles = cycleCount
 		goalBytes := samples[2].Value.Uint64()
-		if gcPercent > 0 && elapsed > 2*minCollectionInterval { // The slack is unused.
+		if gcPercent > 0 && elapsed > idleTime {
 			goalBytes = min(goalBytes, liveBytes+headroomBytes)
 		}
 		if excess.observeTick(objectBytes+samples[4].Value.Uint64(), goalBytes) {

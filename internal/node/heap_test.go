@@ -32,13 +32,3 @@ func TestOnlyLastingExcessIsReturned(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyTheSlackStartsAnEarlyCollection(t *testing.T) {
-	const headroomBytes, early = 100, minCollectionInterval / 2
-	if isCollectionDue(headroomBytes, headroomBytes, 2*minCollectionInterval) || isCollectionDue(slackFactor*headroomBytes, headroomBytes, early) {
-		t.Error("a collection is due within the headroom, or early within the slack")
-	}
-	if !isCollectionDue(headroomBytes+1, headroomBytes, minCollectionInterval) || !isCollectionDue(slackFactor*headroomBytes+1, headroomBytes, early) {
-		t.Error("no collection is due past the headroom, or early past the slack")
-	}
-}
