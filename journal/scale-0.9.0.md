@@ -14,6 +14,8 @@ One machine cannot answer these.
 4. **Do the fixes of the third run's collapse work on saturated links with many peers?** On loopback, CPU overload only saturated the store. A rate limit there cut commits to a tenth,
    but caused no storm of refusals, and this kernel has no queue that shares a link by flow. Three members and 28 machines of 4 cores should reproduce it, with the old and the new nodes in turn.
    They did not, so a second such cluster caps the members' links, and has a connection for each session.
+5. **Where does the time of a start of 1M ranks and of `exascale` go on 12,100 brokers, and do the fixes of the collapse hold there?** The third run only inferred its causes, and the fourth was too small to collapse.
+   One machine has neither the members' links nor the 600 cores. The layout is the third run's, with [samplers](../test/scale/sample) on every machine.
 
 All machines are virtual and on shared hosts, with 8 vCPUs and 32 GiB unless stated. Pairs are handoff p50 / p99 in milliseconds, and each figure is from one run.
 A machine's byte counters count its traffic twice, inside and outside its tunnel, so they are halved here.

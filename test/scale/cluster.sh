@@ -7,15 +7,16 @@
 #   start-brokers [FLAG...]        Starts this host's relay and leaves.
 #   generate NAME INDEX COUNT [FLAG...]   Runs generator INDEX of COUNT on this host's leaves.
 #   stop member|relay|leaves [SIGNAL]
-#   record                         Until it is killed, writes the CPU profiles and the usage of this host's nodes.
+#   sample NAME                    Until SIGTERM, records this host's usage, sockets and metrics for shares.py.
+#   profile NAME SECONDS           Writes the CPU profiles of this host's member, relay and first leaf.
 #
-# $HOST is this machine's name or IP address. $BIN has rootcast and rootcast-bench, $STATE holds data, sockets and
+# $HOST is this machine's name or IP address. $BIN has rootcast, rootcast-bench and sample, $STATE holds data, sockets and
 # process IDs, and $OUTPUT receives logs and results. Metrics and profiles are served without authentication.
 set -euo pipefail
 shopt -s nullglob
 : "${HOST:=$HOSTNAME}" "${BIN:=bin}" "${CONFIG:=config}" "${STATE:=state}" "${OUTPUT:=output}"
 # A node's name must not be an IP address.
-readonly host_name=${HOST//./_} member_port=7400 relay_port=7401 profile_seconds=10
+readonly host_name=${HOST//./_} member_port=7400 relay_port=7401
 # A role's profiles are at the port after that of its metrics. Only the first leaf serves either.
 declare -rA metrics_ports=([member]=7390 [relay]=7392 [leaves]=7394)
 listen_host=0.0.0.0 profile_host=127.0.0.1
@@ -75,38 +76,29 @@ stop() {
   : >"$pid_file"
 }
 
-# print-usage prints the Unix time, and totals: each role's CPU ticks and resident pages, the machine's
-# ticks, its IP bytes, and its TCP segments.
-print-usage() {
-  local role
-  printf 'time=%s' "$EPOCHREALTIME"
+sample() {
+  # A member has few sockets, and its histograms show the slowest requests. A broker's machine records only its links to the members.
+  local role arguments=(-sockets "dport = :$member_port" -node-interval 1s)
+  [[ ! -d $STATE/member ]] || arguments=(-sockets "sport = :$member_port or dport = :$member_port" -node-interval 500ms -buckets)
   for role in "${!metrics_ports[@]}"; do
-    { sed 's|.*|/proc/&/stat|' "$STATE/$role.pids" | xargs -r cat || true; } 2>/dev/null |
-      awk -v role="$role" '{ticks += $14 + $15; pages += $24} END {if (NR) printf " %s_ticks=%d %s_pages=%d", role, ticks, role, pages}'
+    [[ ! -f $STATE/$role.pids ]] || arguments+=(-metrics "$role=$profile_host:${metrics_ports[$role]}")
   done
-  awk '$1 == "cpu" {printf " busy_ticks=%.0f steal_ticks=%s", $2 + $3 + $4 + $7 + $8, $9}
-    $1 == "MemAvailable:" {printf " available_kib=%s", $2}
-    $1 == "IpExt:" && $2 ~ /^[0-9]/ {printf " received_bytes=%s sent_bytes=%s", $8, $9}
-    $1 == "Tcp:" && $2 ~ /^[0-9]/ {print " received_segments=" $11, "sent_segments=" $12, "resent_segments=" $13}' \
-    /proc/stat /proc/meminfo /proc/net/netstat /proc/net/snmp
+  exec "$BIN/sample" "${arguments[@]}" -role "member=^$BIN/rootcast member run .*--name $host_name " \
+    -role "relay=^$BIN/rootcast broker .*--name $host_name-0 " -role "leaves=^$BIN/rootcast broker .*--name $host_name-" \
+    -role "ranks=^$BIN/rootcast-bench serve-ranks" -role "generator=^$BIN/(rootcast-bench|hops|durability) " >"$OUTPUT/$1.samples.gz"
 }
 
-record() {
+profile() {
   local role
-  while true; do
-    for role in "${!metrics_ports[@]}"; do
-      [[ ! -s $STATE/$role.pids ]] || curl --silent --fail --noproxy '*' --retry 1 --output "$OUTPUT/$role-$EPOCHSECONDS.pprof" \
-        "http://$profile_host:$((metrics_ports[$role] + 1))/debug/pprof/profile?seconds=$((profile_seconds - 1))" &
-    done
-    for _ in $(seq $((profile_seconds / 2))); do
-      print-usage >>"$OUTPUT/usage.log"
-      sleep 2
-    done
+  for role in "${!metrics_ports[@]}"; do
+    [[ ! -s $STATE/$role.pids ]] || curl --silent --fail --noproxy '*' --output "$OUTPUT/$1-$role.pprof" \
+      "http://$profile_host:$((metrics_ports[$role] + 1))/debug/pprof/profile?seconds=$2" &
   done
+  wait
 }
 
 case "${1:-}" in
   prepare) "$@" ;;
-  start-member | start-brokers | generate | stop | record) mkdir -p "$STATE" "$OUTPUT"; "$@" ;;
+  start-member | start-brokers | generate | stop | sample | profile) mkdir -p "$STATE" "$OUTPUT"; "$@" ;;
   *) echo "unknown step '${1:-}': the first lines of $0 list the steps" >&2; exit 2 ;;
 esac

@@ -52,7 +52,7 @@ func (p *Program) Run(ctx context.Context, arguments []string) int {
 	}
 	root.PersistentFlags().BoolVar(&printsJSON, "json", false, "print the result as one line of JSON")
 	root.PersistentFlags().DurationVar(&timelineInterval, "timeline-interval", 0, "whole seconds in each row of the timeline (default: 10s, or 1s with --json)")
-	root.PersistentFlags().BoolVar(&includesNodes, "timeline-nodes", false, "with --json, add all metrics of each scraped node to each row of the timeline")
+	root.PersistentFlags().BoolVar(&includesNodes, "timeline-nodes", false, "with --json, add all metrics of each scraped node to each row of the timeline, and each broker's times in every exchange")
 	root.PersistentPreRunE = func(*cobra.Command, []string) error {
 		if timelineInterval < 0 || timelineInterval%time.Second != 0 {
 			return fmt.Errorf("--timeline-interval is %s: expected a positive number of whole seconds", timelineInterval)
@@ -65,6 +65,9 @@ func (p *Program) Run(ctx context.Context, arguments []string) int {
 			defaultInterval = time.Second
 		}
 		summary.Timeline = result.SummarizeTimeline(int(cmp.Or(timelineInterval, defaultInterval)/time.Second), includesNodes)
+		if includesNodes {
+			summary.BrokerExchanges = result.BrokerExchanges
+		}
 		return p.printSummary(summary, printsJSON)
 	}
 	root.AddCommand(p.newRunCommand(printResult), newMergeCommand(printResult), p.newRankCommand())

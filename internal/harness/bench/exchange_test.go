@@ -69,6 +69,10 @@ func TestLargeJobRunsInEachMode(t *testing.T) {
 				(summary.ExchangePublishSeconds > 0) != (summary.ExchangeMode == "put") {
 				t.Errorf("the figures of the exchange are missing or out of order in:\n%s", &summary)
 			}
+			steps := summary.ExchangeSteps[len(summary.ExchangeSteps)-1]
+			if read := steps["read"]; read.Max != summary.ExchangeReadSeconds || read.P50 == 0 || read.P50 > read.Max || steps["peers_read"].Max > read.Max {
+				t.Errorf("the brokers' steps are %+v, expected the last read after %v s", steps, summary.ExchangeReadSeconds)
+			}
 		})
 	}
 }

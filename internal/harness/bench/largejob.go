@@ -36,7 +36,8 @@ type largeJob struct {
 	generator *generator
 	servers   []*rpc.Client
 	// stopFunctions end the servers.
-	stopFunctions []func()
+	stopFunctions               []func()
+	processCount, exchangeCount int
 }
 
 // pipePair is a connection over two pipes.
@@ -160,6 +161,7 @@ func (j *largeJob) startProcess(maxProcs int) error {
 	if err := errors.Join(inputErr, outputErr, startAtIdlePriority(command)); err != nil {
 		return err
 	}
+	j.processCount++
 	j.generator.monitor.addProcess(report.RoleRanks, func() int { return command.Process.Pid })
 	j.servers = append(j.servers, rpc.NewClient(pipePair{output, input}))
 	j.stopFunctions = append(j.stopFunctions, func() {
@@ -221,14 +223,18 @@ func (j *largeJob) exchangeAddresses(ctx context.Context, start time.Time, argum
 	replies := make([]ExchangeReply, len(j.servers))
 	err = j.runOnServers(func(index int) error {
 		arguments := arguments
-		if index == 1 { // Server 0 may be in the generator's process, which has its own profile.
+		if index == j.processCount-1 { // A server in the generator's process is in that one's profile.
 			arguments.ProfilePath = j.generator.getProfilePath(report.PhaseExchange, "ranks")
 		}
 		if err := j.callServer(ctx, index, "Exchange", arguments, &replies[index]); err != nil {
 			return err
 		}
 		// The delivery of the request and of the reply counts as if it had preceded the first step.
-		replies[index].Outcome.Times.Delay(time.Since(start) - replies[index].Elapsed)
+		outcome, delay := &replies[index].Outcome, time.Since(start)-replies[index].Elapsed
+		outcome.Times.Delay(delay)
+		for endpointIndex := range outcome.EndpointTimes {
+			outcome.EndpointTimes[endpointIndex].Delay(delay)
+		}
 		return nil
 	})
 	if err != nil {
@@ -237,10 +243,24 @@ func (j *largeJob) exchangeAddresses(ctx context.Context, start time.Time, argum
 	var written, released []uint64
 	for _, reply := range replies {
 		times.Extend(reply.Outcome.Times)
+		j.recordEndpointTimes(start, reply.Outcome.EndpointTimes)
 		written, released = append(written, reply.Outcome.Written...), append(released, reply.Outcome.Released...)
 	}
+	j.exchangeCount++
 	j.generator.checkBarrier(arguments.Job.Prefix()+exchangeBarrierName, written, released)
 	return times, nil
+}
+
+func (j *largeJob) recordEndpointTimes(start time.Time, endpointTimes []report.Exchange) {
+	result := &j.generator.result
+	for index, times := range endpointTimes {
+		if times.Started != 0 {
+			result.BrokerExchanges = append(result.BrokerExchanges, report.BrokerExchange{
+				ExchangeIndex: j.exchangeCount, GeneratorIndex: result.GeneratorIndex, EndpointIndex: index,
+				StartTime: start, StepSeconds: times.ListStepSeconds(),
+			})
+		}
+	}
 }
 
 // collectResults adds the servers' findings and spans to the generator's, which checks each server's reads against the writes of all.

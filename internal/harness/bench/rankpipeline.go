@@ -87,16 +87,16 @@ type pipelinedExchange struct {
 	outcome  exchangeOutcome
 	// The lanes are indexed by connection.
 	commitLanes, readLanes []rankLane
-	// Node leaders make their reads as blocking calls, and record them in leaderTimes under leaderMutex.
+	// Node leaders make their reads as blocking calls, and record them in leaderTimes, by the caller's index, under leaderMutex.
 	leaders     sync.WaitGroup
 	leaderMutex sync.Mutex
-	leaderTimes report.Exchange
+	leaderTimes map[int]report.Exchange
 }
 
 // runCallers is e.runCallers for sessions that are on connectionCount connections in turn.
 func (p *rankPipeline) runCallers(e exchange, r *request, sessions []*session, connectionCount int) exchangeOutcome {
 	x := &pipelinedExchange{rankPipeline: p, parent: r, sessions: sessions, outcome: e.begin(r.generator, len(sessions))}
-	x.exchange = e
+	x.exchange, x.leaderTimes = e, map[int]report.Exchange{}
 	for range connectionCount {
 		x.commitLanes, x.readLanes = append(x.commitLanes, rankLane{freeCount: maxLaneCommits}), append(x.readLanes, rankLane{freeCount: maxLaneReads})
 	}
@@ -106,10 +106,17 @@ func (p *rankPipeline) runCallers(e exchange, r *request, sessions []*session, c
 		}
 		x.startWrite(index)
 	}
-	x.outcome.Times.Started = time.Since(r.scheduled)
+	// The endpoints' ranks start in turn, so the last ones start together.
+	started := time.Since(r.scheduled)
 	p.waitForCalls()
 	x.leaders.Wait()
-	x.outcome.Times.Extend(x.leaderTimes)
+	for index, caller := range x.Callers {
+		if !caller.IsNodeLeader {
+			break
+		}
+		x.outcome.addTimes(caller, report.Exchange{Started: started})
+		x.outcome.addTimes(caller, x.leaderTimes[index])
+	}
 	return x.outcome
 }
 
@@ -133,7 +140,7 @@ func (x *pipelinedExchange) startWrite(index int) {
 		x.pipeline.StartCommit(r.ctx, participant.Session, r.beginWrite(call{session: participant, isWrite: true}), func(version uint64, err error) {
 			lane.finishCall()
 			x.outcome.Written[index] = r.finishWrite(version, err)
-			x.outcome.Times.Extend(report.Exchange{Published: x.measureTime(r), Read: x.measureTime(r), HasFailed: x.outcome.Written[index] == 0})
+			x.outcome.addTimes(x.Callers[index], report.Exchange{Published: x.measureTime(r), Read: x.measureTime(r), HasFailed: x.outcome.Written[index] == 0})
 			if x.outcome.Written[index] != 0 {
 				r.beginCall(call{session: participant})
 				x.pipeline.StartBarrier(r.ctx, participant.Session, x.barrierName, rank, x.Size, onReleased)
@@ -146,7 +153,7 @@ func (x *pipelinedExchange) startWrite(index int) {
 func (x *pipelinedExchange) finishBarrier(index int, version uint64) {
 	writer, reader := &x.writers[index], x.sessions[index]
 	releaseTime := x.measureTime(writer)
-	x.outcome.Times.Extend(report.Exchange{Completed: releaseTime, Released: releaseTime, Read: releaseTime, HasFailed: version == 0})
+	x.outcome.addTimes(x.Callers[index], report.Exchange{Completed: releaseTime, Released: releaseTime, Read: releaseTime, HasFailed: version == 0})
 	if x.Mode == modePut {
 		x.outcome.Released[index] = version
 	}
@@ -154,10 +161,11 @@ func (x *pipelinedExchange) finishBarrier(index int, version uint64) {
 	case version == 0:
 	case x.Callers[index].IsNodeLeader:
 		x.leaders.Go(func() {
-			hasSucceeded := x.readAddresses(writer, reader, x.Callers[index], version)
+			var peersRead time.Duration
+			hasSucceeded := x.readAddresses(writer, reader, x.Callers[index], version, func() { peersRead = x.measureTime(writer) })
 			x.leaderMutex.Lock()
 			defer x.leaderMutex.Unlock()
-			x.leaderTimes.Extend(report.Exchange{Read: x.measureTime(writer), HasFailed: !hasSucceeded})
+			x.leaderTimes[index] = report.Exchange{PeersRead: peersRead, Read: x.measureTime(writer), HasFailed: !hasSucceeded}
 		})
 	case !x.ReadsAll:
 		lane.submitCall(func() {
@@ -168,7 +176,8 @@ func (x *pipelinedExchange) finishBarrier(index int, version uint64) {
 			r.beginCall(newAddressRead(reader, version))
 			x.pipeline.StartRead(r.ctx, reader.Session, r.buildNames(), 0, func(entries []kv.Entry, err error) {
 				hasSucceeded := r.finishRead(entries, err)
-				x.outcome.Times.Extend(report.Exchange{Read: x.measureTime(&r.request), HasFailed: !hasSucceeded})
+				readTime := x.measureTime(&r.request)
+				x.outcome.addTimes(x.Callers[index], report.Exchange{PeersRead: readTime, Read: readTime, HasFailed: !hasSucceeded})
 				x.finishRequest(r, hasSucceeded)
 				lane.finishCall()
 			})

@@ -49,8 +49,17 @@ type exchangeCaller struct {
 // exchangeOutcome is the result of the callers of one process.
 type exchangeOutcome struct {
 	Times report.Exchange
+	// EndpointTimes divides Times by the callers' endpoints, if the exchange has an endpointCount.
+	EndpointTimes []report.Exchange
 	// Written and Released hold each caller's versions in modePut, or 0 for a call that failed or was not made.
 	Written, Released []uint64
+}
+
+func (o *exchangeOutcome) addTimes(caller exchangeCaller, times report.Exchange) {
+	o.Times.Extend(times)
+	if len(o.EndpointTimes) > 0 {
+		o.EndpointTimes[caller.EndpointIndex].Extend(times)
+	}
 }
 
 // exchange is one address exchange of a job.
@@ -58,7 +67,8 @@ type exchange struct {
 	*exchangePlan
 	job keyspace.Job
 	// listedRanks holds all ranks in the order of their keys, if ReadsAll is set.
-	listedRanks []int
+	listedRanks   []int
+	endpointCount int
 
 	barrierName string
 	// fenceWrite is the ID of all writes in modeFence.
@@ -80,6 +90,7 @@ func sortRanksByKey(size int) []int {
 // begin completes the exchange for callerCount callers of g, and returns their empty outcome.
 func (e *exchange) begin(g *generator, callerCount int) (outcome exchangeOutcome) {
 	e.barrierName = e.job.Prefix() + exchangeBarrierName
+	outcome.EndpointTimes = make([]report.Exchange, e.endpointCount)
 	switch e.Mode {
 	case modeFence:
 		// A fence does not return the version of its writes.
@@ -114,10 +125,10 @@ func (e exchange) runCallers(r *request, sessions []*session) exchangeOutcome {
 		}
 		own.Released = child.callStart.Sub(r.scheduled)
 		own.Completed = own.Released
-		return version != 0 && e.readAddresses(child, participant, caller, version)
+		return version != 0 && e.readAddresses(child, participant, caller, version, func() { own.PeersRead = child.callStart.Sub(r.scheduled) })
 	})
-	for _, own := range times {
-		outcome.Times.Extend(own)
+	for index, own := range times {
+		outcome.addTimes(e.Callers[index], own)
 	}
 	return outcome
 }
@@ -146,7 +157,7 @@ func newAddressRead(reader *session, releasedVersion uint64) call {
 }
 
 // readAddresses makes the reads of a rank that the barrier released at releasedVersion.
-func (e exchange) readAddresses(r *request, reader *session, caller exchangeCaller, releasedVersion uint64) bool {
+func (e exchange) readAddresses(r *request, reader *session, caller exchangeCaller, releasedVersion uint64, onPeersRead func()) bool {
 	read := newAddressRead(reader, releasedVersion)
 	if e.ReadsAll {
 		if !caller.IsNodeLeader {
@@ -157,6 +168,7 @@ func (e exchange) readAddresses(r *request, reader *session, caller exchangeCall
 	}
 	e.setPeerKeys(r)
 	hasSucceeded := r.runRead(read)
+	onPeersRead()
 	if caller.IsNodeLeader {
 		for ranks := range slices.Chunk(e.LeaderRanks, kv.MaxReadKeys) {
 			e.setAddressKeys(r, ranks...)

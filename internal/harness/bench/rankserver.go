@@ -202,7 +202,7 @@ func (s *RankServer) Exchange(arguments ExchangeRequest, reply *ExchangeReply) e
 	defer cancel()
 	r := g.newRequest(ctx, start, g.random.Uint64()+g.writeSequence.Load())
 	defer r.release()
-	attempt := exchange{exchangePlan: &s.plan, job: arguments.Job, listedRanks: s.listedRanks, pool: s.pool}
+	attempt := exchange{exchangePlan: &s.plan, job: arguments.Job, listedRanks: s.listedRanks, endpointCount: g.cluster.EndpointCount(), pool: s.pool}
 	if s.pipeline != nil {
 		reply.Outcome = s.pipeline.runCallers(attempt, r, s.sessions, len(g.connections))
 	} else {

@@ -203,6 +203,7 @@ func (m *merger) addReport(other *Report, path string) error {
 	r.LoadDuration = max(r.LoadDuration, other.LoadDuration)
 	maps.Copy(r.Timelines, other.Timelines)
 	r.NodeSamples = append(r.NodeSamples, other.NodeSamples...)
+	r.BrokerExchanges = append(r.BrokerExchanges, other.BrokerExchanges...)
 	r.Unmeasured.Add(&other.Unmeasured)
 	r.Ranks.Add(&other.Ranks)
 	r.Violations.Add(other.Violations)

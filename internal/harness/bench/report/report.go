@@ -90,11 +90,13 @@ type Report struct {
 	// Unmeasured counts the requests of the setup, the warm-up and the cleanup.
 	Unmeasured Traffic
 	// Ranks counts the calls of the large job, which are in no phase.
-	Ranks      Traffic
-	Phases     []*Phase
-	Exchanges  []Exchange
-	Violations Findings
-	Failures   Findings
+	Ranks     Traffic
+	Phases    []*Phase
+	Exchanges []Exchange
+	// BrokerExchanges has the part of each broker's ranks in every exchange.
+	BrokerExchanges []BrokerExchange
+	Violations      Findings
+	Failures        Findings
 	// Notes lists the ways in which the run departs from its definition.
 	Notes []string
 	// Timelines is keyed by the generator's index.
@@ -129,6 +131,8 @@ type Exchange struct {
 	Started, Published, Released, Read, Deleted time.Duration
 	// Completed is when the first rank was released. The last one may wait for a core behind the reads of the others.
 	Completed time.Duration
+	// PeersRead precedes Read, which includes the wide read of one rank on each broker.
+	PeersRead time.Duration
 	// Deletion is the duration of that call alone.
 	Deletion  time.Duration
 	HasFailed bool
@@ -138,14 +142,14 @@ type Exchange struct {
 func (e *Exchange) Extend(other Exchange) {
 	*e = Exchange{
 		Started: max(e.Started, other.Started), Published: max(e.Published, other.Published), Released: max(e.Released, other.Released),
-		Read: max(e.Read, other.Read), Deleted: max(e.Deleted, other.Deleted), Deletion: max(e.Deletion, other.Deletion),
+		PeersRead: max(e.PeersRead, other.PeersRead), Read: max(e.Read, other.Read), Deleted: max(e.Deleted, other.Deleted), Deletion: max(e.Deletion, other.Deletion),
 		Completed: min(cmp.Or(e.Completed, other.Completed), cmp.Or(other.Completed, e.Completed)), HasFailed: e.HasFailed || other.HasFailed,
 	}
 }
 
 // Delay adds offset to the time of each of the ranks' steps that was observed.
 func (e *Exchange) Delay(offset time.Duration) {
-	for _, step := range []*time.Duration{&e.Started, &e.Published, &e.Completed, &e.Released, &e.Read} {
+	for _, step := range []*time.Duration{&e.Started, &e.Published, &e.Completed, &e.Released, &e.PeersRead, &e.Read} {
 		if *step != 0 {
 			*step += offset
 		}

@@ -92,6 +92,10 @@ type SlowedSessions struct {
 type Summary struct {
 	// Timeline is first, so that the end of the JSON has the figures of the whole run.
 	Timeline []Interval `json:"timeline,omitempty"`
+	// BrokerExchanges is set only on request.
+	BrokerExchanges []BrokerExchange `json:"broker_exchanges,omitempty"`
+	// ExchangeSteps has a map from the name of a step for each exchange.
+	ExchangeSteps []map[string]StepTimes `json:"exchange_steps,omitempty"`
 	Parameters
 	Figures
 	ViolationCount    int64   `json:"violation_count"`
@@ -107,6 +111,11 @@ type Summary struct {
 	ExchangeReadSeconds     float64 `json:"exchange_read_s,omitempty"`
 	ExchangeDeletionSeconds float64 `json:"exchange_deletion_s,omitempty"`
 	ExchangeCount           int     `json:"exchange_count,omitempty"`
+	// A rank's read is timed from its release.
+	RankBarrierP50 float64 `json:"rank_barrier_p50_ms,omitempty"`
+	RankBarrierP99 float64 `json:"rank_barrier_p99_ms,omitempty"`
+	RankReadP50    float64 `json:"rank_read_p50_ms,omitempty"`
+	RankReadP99    float64 `json:"rank_read_p99_ms,omitempty"`
 	// These count failed calls: the large job's, and those that other jobs scheduled during an exchange.
 	RankFailedCount      *int64  `json:"rank_failed_count,omitempty"`
 	OtherJobsFailedCount *int64  `json:"other_jobs_failed_count,omitempty"`
@@ -280,6 +289,10 @@ func (r *Report) summarizeExchanges(summary *Summary) {
 	summary.ExchangeReadSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Read })[middle]
 	summary.ExchangeStartSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Started })[middle]
 	summary.ExchangeDeletionSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Deletion })[middle]
+	summary.ExchangeSteps = r.summarizeSteps()
+	ranks := &r.Ranks.Latencies
+	summary.RankBarrierP50, summary.RankBarrierP99 = ranks[MetricBarrier].ComputeQuantile(0.5, time.Millisecond), ranks[MetricBarrier].ComputeQuantile(0.99, time.Millisecond)
+	summary.RankReadP50, summary.RankReadP99 = ranks[MetricRead].ComputeQuantile(0.5, time.Millisecond), ranks[MetricRead].ComputeQuantile(0.99, time.Millisecond)
 	if phase := r.findPhase(PhaseExchange); phase != nil {
 		summary.RankFailedCount, summary.OtherJobsFailedCount = new(r.Ranks.FailedCount), new(phase.Traffic.FailedCount)
 	}
