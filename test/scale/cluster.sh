@@ -61,6 +61,7 @@ start-brokers() {
 }
 
 generate() {
+  echo "$2" >"$OUTPUT/generator-index"
   "$BIN/rootcast-bench" run --endpoints "$STATE/leaf-*[0-9].sock" --output-summary "$OUTPUT/$1.bin" \
     --generator-index "$2" --generator-count "$3" "${@:4}" >"$OUTPUT/$1.log" 2>&1
 }
