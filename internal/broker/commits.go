@@ -63,6 +63,8 @@ type commitAttempt struct {
 	cost      commitCost
 	startTime time.Duration
 	isSampled bool
+	// startVersion is the newest version that the broker knew at startTime.
+	startVersion uint64
 }
 
 // forwardedCommit is a commit with an open upstream call, or two if it was hedged.
@@ -151,6 +153,7 @@ func (t *commitTable) startAttempt(body []byte, done func(*wire.CommitReply, err
 	} else if attempt.cost.unitCount > 0 {
 		attempt.isSampled = t.hedgeGate.StartSample(attempt.startTime)
 		t.window.StartRequest(attempt.cost.unitCount)
+		attempt.startVersion = t.upstream.GetNewestVersion()
 	}
 	return attempt
 }
@@ -162,6 +165,9 @@ func (t *commitTable) finishAttempt(attempt commitAttempt, reply *wire.CommitRep
 	}
 	now := t.loop.TurnTime()
 	t.refusals.observeResult(err, attempt.startTime, now)
+	if err == nil && reply.Result == kv.CodeOK && attempt.cost.mergedBytes == 0 && reply.Version > attempt.startVersion {
+		t.window.Overload.ObserveBacklog(reply.Version-attempt.startVersion, attempt.startTime, now)
+	}
 	if attempt.isSampled {
 		t.hedgeGate.FinishSample(now, err)
 	}

@@ -3,7 +3,6 @@ package broker
 import (
 	"cmp"
 	"log/slog"
-	"time"
 
 	"holloway.example/rootcast/internal/broker/cache"
 	"holloway.example/rootcast/internal/broker/role"
@@ -53,9 +52,6 @@ const (
 	minWindowUnitBytes = 64
 )
 
-// maxCommitDelay is the backlog of an overloaded leader. At 100,000 commits a second, it is less than the leader may have in flight to a follower.
-const maxCommitDelay = 200 * time.Millisecond
-
 // configureWindows applies the broker's role. Requests in flight and queued ones stay.
 func (b *Broker) configureWindows() {
 	minLimit, fetchRatio := leafCommitWindow, leafFetchRatio
@@ -70,7 +66,7 @@ func (b *Broker) configureWindows() {
 	isBelowRelay := b.config.Role == role.Leaf || b.config.Role == role.Relay
 	commits.isTop = !isBelowRelay
 	commits.window.SetMinLimit(minLimit)
-	commits.window.MaxDelay = maxCommitDelay
+	commits.window.Overload.MinBacklogCount = minLimit * max(b.config.MemberChildCount, 1)
 	commits.burstWindow.MinLimitBytes = cmp.Or(b.config.MinCommitWindow*minWindowUnitBytes, minBurstBytes/max(b.config.MemberChildCount, minBurstSenderCount))
 	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), minLimit*fetchRatio, isBelowRelay)
 }

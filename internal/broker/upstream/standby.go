@@ -168,7 +168,7 @@ func (s *standbySet) startRound() {
 func (s *standbySet) buildProbe(isParent bool) *wire.Read {
 	switch threshold := s.comparison.threshold; {
 	case !s.config.Parents[0].IsRelay:
-		return &wire.Read{Timeout: SharedRequestTimeout, Freshness: wire.Freshness{Version: max(s.newestVersion, s.head.Version())}}
+		return &wire.Read{Timeout: SharedRequestTimeout, Freshness: wire.Freshness{Version: s.getNewestVersion()}}
 	case isParent || threshold == 0:
 		return &wire.Read{Timeout: max(threshold, lateLinkLatency)}
 	default:
@@ -287,3 +287,5 @@ func (s *standbySet) reset(parentCount int, reason error) {
 	}
 	s.standbys, s.newestVersion = make([]standby, parentCount), 0
 }
+
+func (s *standbySet) getNewestVersion() uint64 { return max(s.newestVersion, s.head.Version()) }

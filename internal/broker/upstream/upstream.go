@@ -257,6 +257,9 @@ func (u *Upstream) ObserveCommit(version uint64) {
 	u.standbys.newestVersion = max(u.standbys.newestVersion, version)
 }
 
+// GetNewestVersion returns the highest version that the broker has heard of.
+func (u *Upstream) GetNewestVersion() uint64 { return u.standbys.getNewestVersion() }
+
 // Reconfigure adopts config, except its Roster, and keeps the links to the parents that are still listed.
 func (u *Upstream) Reconfigure(config Config) {
 	u.fileConfig, config = config, config.applyRoster(u.roster)

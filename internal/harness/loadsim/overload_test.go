@@ -84,3 +84,26 @@ func TestLeavesKeepTheirRelaysThroughAnOutage(t *testing.T) {
 		t.Errorf("%d of %d leaves moved to a member, expected 0", count, len(r.Leaves))
 	}
 }
+
+// The latency exceeds the bound on an overloaded leader's backlog, and smaller windows do not lower it.
+func TestSlowStoreKeepsItsThroughput(t *testing.T) {
+	for name, slowDown := range map[string]func(*Node){
+		"disks":   func(n *Node) { n.SyncTime = 200 * time.Millisecond },
+		"network": func(n *Node) { n.Machine.SendDelay = 80 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRun(t, *firstSeed)
+			r.CallTimeout = 10 * time.Second
+			for _, n := range r.Members {
+				slowDown(n)
+			}
+			r.measureCommitRate(recoveryTime)
+			if rate := r.measureCommitRate(measuredTime); rate < 0.95*r.scale.CommitsPerSecond {
+				t.Errorf("%.0f commits a second succeeded, expected %.0f", rate, r.scale.CommitsPerSecond)
+			}
+			if measured := r.measurePeriod("slow", measuredTime); measured.handoffP50 > 700*time.Millisecond {
+				t.Errorf("handoff p50 is %v, expected no queue", measured.handoffP50)
+			}
+		})
+	}
+}

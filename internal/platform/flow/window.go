@@ -1,9 +1,6 @@
 package flow
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // Whatever the latency, a window grows until it carries usualRateFactor times its usual rate.
 const usualRateFactor = 2
@@ -36,9 +33,8 @@ type Window struct {
 	Queue FairQueue[func()]
 	// IsNested is set if the parent has a window too. A burst also waits there, so only a lasting queue shows starvation.
 	IsNested bool
-	// MaxDelay, unless it is zero, bounds the latency beyond twice the least one, whatever the other rules allow.
-	// They follow the usual rate and latency, so under overload they would raise the limit and the latency in turn.
-	MaxDelay time.Duration
+	// Overload overrides the other rules. They follow the usual rate and latency, so under overload they would raise the limit and the latency in turn.
+	Overload OverloadBound
 
 	minLimit             int
 	limit                float64
@@ -46,7 +42,6 @@ type Window struct {
 	isResuming, isPaused bool
 	// usualLatency is of the requests that finish while none is queued, or that of the last starvation.
 	usualLatency Median
-	leastLatency time.Duration
 	starvation   starvationDetector
 	// queueStartTime is when a request first finished and left others queued, or zero if the last one left none.
 	queueStartTime time.Duration
@@ -116,10 +111,7 @@ func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
 	case !isUsed:
 		growth = -0.5
 	}
-	if w.leastLatency = min(cmp.Or(w.leastLatency, latency), latency); w.MaxDelay != 0 {
-		growth = min(growth, max(float64(2*w.leastLatency+w.MaxDelay)/float64(max(latency, 1))-1, -1)/2)
-	}
-	w.limit = max(w.limit+growth*float64(cost), float64(w.minLimit))
+	w.limit = max(w.limit+w.Overload.limitGrowth(growth, latency)*float64(cost), float64(w.minLimit))
 }
 
 // resumeRequests does not recurse when a resumed request fails at once.
