@@ -14,9 +14,6 @@ import (
 	"holloway.example/rootcast/internal/platform/event"
 )
 
-// maxChunksPerFlush bounds the encryption and copying that one connection does in a batch.
-const maxChunksPerFlush = 4
-
 // deadClientTimeout is how long a client's frames are delivered after a write to it has failed.
 // The sockets of a few hundred overloading clients hold seconds of work that nobody awaits.
 const deadClientTimeout = 100 * time.Millisecond
@@ -307,7 +304,7 @@ func (c *conn) flush() {
 
 func (c *conn) writeOutput() error {
 	for chunkCount := 0; c.outputBytes > 0 && !c.isFull; chunkCount++ {
-		if chunkCount == maxChunksPerFlush {
+		if chunkCount == c.socket.session.getShare().chunkCount {
 			c.scheduleFlush()
 			return nil
 		}

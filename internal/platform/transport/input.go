@@ -86,7 +86,7 @@ func (c *conn) runTurns() {
 		if c.input.hasLargeFrame() {
 			turnCount += maxLargeReadBytes / readBufferBytes
 		}
-		if c.isAccepted || c.input.background != nil || turnCount >= maxDialedTurns {
+		if turnCount >= c.countTurns() {
 			c.scheduleRead()
 			return
 		}

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// maxUnsentBytes bounds what the kernel accepts and has not sent, so that a backlog shows in QueuedBytes.
-	maxUnsentBytes = 256 << 10
 	// acknowledgmentTimeout closes a TCP connection whose peer takes no data. Without it, retransmission
 	// backoff keeps a connection stalled for up to two minutes after a partition has healed.
 	acknowledgmentTimeout = 20 * time.Second
@@ -76,14 +74,6 @@ func (s *socket) close() { _ = unix.Close(s.descriptor) }
 func newTLSSocket(
 	ctx context.Context, stream streamConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, outcome *session,
 ) (*socket, error) {
-	err := controlStream(stream, func(descriptor int) error {
-		return errors.Join(
-			unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
-			unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgmentTimeout.Milliseconds())))
-	})
-	if err != nil {
-		return nil, fmt.Errorf("set TCP options: %w", err)
-	}
 	records := &recordStream{Conn: stream}
 	tlsConn := wrap(records, config)
 	if err := tlsConn.HandshakeContext(ctx); err != nil {
@@ -91,6 +81,14 @@ func newTLSSocket(
 	}
 	if err := outcome.complete(tlsConn.ConnectionState()); err != nil {
 		return nil, err
+	}
+	err := controlStream(stream, func(descriptor int) error {
+		return errors.Join(
+			unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, outcome.getShare().unsentBytes),
+			unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgmentTimeout.Milliseconds())))
+	})
+	if err != nil {
+		return nil, fmt.Errorf("set TCP options: %w", err)
 	}
 	s, err := newSocket(stream)
 	if err != nil {
