@@ -12,7 +12,7 @@ import (
 // appendStream holds the leader's appends for a lagging follower, and releases them within the congestion window. To Raft,
 // that is a delay in the network. A current follower's appends pass it. See journal/replication-credit.md.
 type appendStream struct {
-	held []*raftpb.Message
+	held []outboundMessage
 	// sent lists the appends with entries that the follower has not acknowledged, and sentBytes is their size.
 	sent      []sentAppend
 	sentBytes int
@@ -34,7 +34,7 @@ func getLastIndex(message *raftpb.Message) uint64 {
 }
 
 // holdAppend reports whether it has taken message. A follower lags if it lacks the entry at lagIndex.
-func (s *appendStream) holdAppend(message *raftpb.Message, lagIndex uint64) bool {
+func (s *appendStream) holdAppend(message outboundMessage, lagIndex uint64) bool {
 	hasEntries := len(message.GetEntries()) > 0
 	isLagging := hasEntries && message.GetIndex() < lagIndex || len(s.sent) > 0 && s.sent[0].lastIndex <= lagIndex
 	if len(s.held) == 0 && !isLagging {
@@ -82,9 +82,9 @@ func (s *appendStream) mayRelease(congestionWindow *flow.CongestionWindow, now t
 	return congestionWindow.RequestBytes(s.sentBytes, now) > 0 || s.guaranteedBytes >= base.MeasureEntries(s.held[0].GetEntries())
 }
 
-func (s *appendStream) popAppend() *raftpb.Message {
+func (s *appendStream) popAppend() outboundMessage {
 	message := s.held[0]
-	s.held[0], s.held = nil, s.held[1:]
+	s.held[0], s.held = outboundMessage{}, s.held[1:]
 	s.guaranteedBytes = max(s.guaranteedBytes-base.MeasureEntries(message.GetEntries()), 0)
 	return message
 }

@@ -20,14 +20,28 @@ type appendPacker struct {
 	packed []*raftpb.Entry
 }
 
-// sendMessage is link.SendRaft, which packs an append of one entry if every member of level can read that.
-func (p *appendPacker) sendMessage(link *peernet.Link, message *raftpb.Message, sender peernet.Freshness, level statemachine.FeatureLevel) {
-	entries, kind := message.GetEntries(), peernet.FrameRaft
-	if level >= statemachine.LevelCapacity && message.GetType() == raftpb.MsgApp && len(entries) == 1 && p.packEntry(entries[0]) {
-		message.Entries, kind = p.packed, peernet.FramePackedAppend
+// outboundMessage has the packed entries of an append, if they are known. So a held append is not packed again.
+type outboundMessage struct {
+	*raftpb.Message
+	packed []*raftpb.Entry
+}
+
+// packMessage packs an append of one entry if every member of level can read that.
+func (p *appendPacker) packMessage(m *outboundMessage, level statemachine.FeatureLevel) {
+	entries := m.GetEntries()
+	if m.packed == nil && level >= statemachine.LevelCapacity && m.GetType() == raftpb.MsgApp && len(entries) == 1 && p.packEntry(entries[0]) {
+		m.packed = p.packed
 	}
-	link.SendRaft(kind, message, sender)
-	message.Entries = entries
+}
+
+// sendOn is link.SendRaft.
+func (m outboundMessage) sendOn(link *peernet.Link, sender peernet.Freshness) {
+	entries, kind := m.GetEntries(), peernet.FrameRaft
+	if m.packed != nil {
+		m.Entries, kind = m.packed, peernet.FramePackedAppend
+	}
+	link.SendRaft(kind, m.Message, sender)
+	m.Entries = entries
 }
 
 // packEntry reports whether p.packed stands for entry.

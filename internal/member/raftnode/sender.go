@@ -42,14 +42,21 @@ func (m *messageSender) getStream(peer *peernet.Peer) *appendStream {
 
 func (m *messageSender) send(message *raftpb.Message) {
 	peer := m.network.FindID(message.GetTo())
-	if peer != nil && (message.GetType() != raftpb.MsgApp || !m.getStream(peer).holdAppend(message, m.congestionWindow.lagIndex)) {
-		m.transmit(peer, message)
+	if peer == nil {
+		return
+	}
+	prepared := outboundMessage{Message: message}
+	if message.GetIndex() >= m.HardState.GetCommit() { // The other followers get this entry now.
+		m.packer.packMessage(&prepared, m.applied.Snapshot.Level)
+	}
+	if message.GetType() != raftpb.MsgApp || !m.getStream(peer).holdAppend(prepared, m.congestionWindow.lagIndex) {
+		m.transmit(peer, prepared)
 	}
 }
 
 // transmit is send without the congestion window.
-func (m *messageSender) transmit(peer *peernet.Peer, message *raftpb.Message) {
-	outbound := &peer.Control
+func (m *messageSender) transmit(peer *peernet.Peer, prepared outboundMessage) {
+	message, outbound := prepared.Message, &peer.Control
 	switch kind := message.GetType(); {
 	case kind == raftpb.MsgSnap:
 		m.startTransfer(peer, message)
@@ -64,7 +71,8 @@ func (m *messageSender) transmit(peer *peernet.Peer, message *raftpb.Message) {
 	}
 	if outbound.Conn != nil {
 		sender := peernet.Freshness{QuorumAge: m.Loop.Now() - m.network.QuorumTime, CommitIndex: m.HardState.GetCommit()}
-		m.packer.sendMessage(outbound, message, sender, m.applied.Snapshot.Level)
+		m.packer.packMessage(&prepared, m.applied.Snapshot.Level)
+		prepared.sendOn(outbound, sender)
 	}
 }
 
