@@ -165,7 +165,7 @@ func Run(ctx context.Context, storeClient *client.Client, session *client.Sessio
 		} else {
 			defer helper.close()
 			// The helper must outlast every descendant of the ranks.
-			l.processes.ExcludeChildren()
+			l.processes.ExcludeChild(helper.process.Pid)
 			l.pmix = l.newPMIxServer(helper)
 		}
 	}

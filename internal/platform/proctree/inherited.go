@@ -4,6 +4,8 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -46,12 +48,32 @@ func readLockLimit(pid int) uint64 {
 	return limits.FileLocks
 }
 
-// ExcludeChildren removes the caller's current descendants from the tree. It must precede Start.
-func (t *Tree) ExcludeChildren() {
-	processes := t.listProcesses()
+// ExcludeChild removes a child that the caller has started without Start from the tree.
+func (t *Tree) ExcludeChild(pid int) {
 	t.startMutex.Lock()
 	defer t.startMutex.Unlock()
-	t.inherited = append(t.inherited, processes...)
+	if matchesChild(unix.P_PID, pid) {
+		t.inherited = append(t.inherited, procfs.ProcStat{PID: pid, PPID: os.Getpid()})
+	}
+}
+
+// mayHaveProcesses is a test for an empty tree that needs no scan of /proc. The caller holds startMutex.
+//
+// A thread's list of children can omit one only if another is reaped meanwhile, or if a thread with children exits. The lock
+// prevents the first, and the Go runtime ends only threads that a goroutine leaves locked.
+func (t *Tree) mayHaveProcesses() bool {
+	if hasAny := hasChildren(); !hasAny || len(t.inherited) == 0 {
+		return hasAny
+	}
+	threads, err := os.ReadDir("/proc/self/task")
+	return err != nil || slices.ContainsFunc(threads, func(thread os.DirEntry) bool {
+		// The file exists only with CONFIG_PROC_CHILDREN.
+		children, err := os.ReadFile("/proc/self/task/" + thread.Name() + "/children")
+		return err != nil || slices.ContainsFunc(strings.Fields(string(children)), func(field string) bool {
+			pid, _ := strconv.Atoi(field)
+			return !t.isInherited(procfs.ProcStat{PID: pid})
+		})
+	})
 }
 
 // isInherited takes a child of the caller, whose Starttime is 0 if it is unknown.

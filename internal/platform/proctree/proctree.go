@@ -82,7 +82,7 @@ func New() (*Tree, error) {
 	t := &Tree{exits: map[int]chan<- Exit{}, reaped: make(chan struct{}, 1), initialGroupID: syscall.Getpgrp()}
 	announceTree()
 	t.hidden = newHiddenProcesses()
-	t.ExcludeChildren()
+	t.inherited = t.listProcesses()
 	if hasChildren() {
 		t.marker = setLimitMarker()
 	}
@@ -169,7 +169,7 @@ func matchesChild(idType, id int) bool {
 func (t *Tree) listProcesses() []procfs.ProcStat {
 	t.startMutex.RLock()
 	defer t.startMutex.RUnlock()
-	if !hasChildren() {
+	if !t.mayHaveProcesses() {
 		return nil
 	}
 	lastPID := readLastPID()
