@@ -39,7 +39,10 @@ static pmix_data_array_t convert_list(void *list) {
 static void start_server(const struct job *job) {
   /* A client fails if the server offers a security module that the client was built without, such as munge. */
   setenv("PMIX_MCA_psec", "native", 0);
+  /* The library discovers the machine's processors and devices, which delays every job. No client gets that topology. */
+  setenv("HWLOC_SYNTHETIC", "pu:1", 0);
   void *list = PMIx_Info_list_start();
+  add_info(list, PMIX_SERVER_SHARE_TOPOLOGY, &(bool){false}, PMIX_BOOL);
   add_info(list, PMIX_SERVER_TMPDIR, job->directory, PMIX_STRING);
   add_info(list, PMIX_SYSTEM_TMPDIR, job->directory, PMIX_STRING);
   add_info(list, PMIX_HOSTNAME, job->host_name, PMIX_STRING);
