@@ -135,7 +135,9 @@ func (g *getCommand) printEntries(entries []client.Entry) error {
 	formatValue := selectValueFormat(g.command.OutOrStdout())
 	for _, entry := range entries {
 		if entry.Found {
-			_, _ = fmt.Fprintf(output, "%s\n", formatValue(entry.Value)) // Flush returns the error
+			// Flush returns the errors. Package fmt would copy a large value twice.
+			_, _ = output.Write(formatValue(entry.Value))
+			_ = output.WriteByte('\n')
 		}
 	}
 	return output.Flush()
