@@ -11,21 +11,17 @@ import socket
 import sys
 import threading
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from launcher import Deployment, Node, wait_until
-from lib.scenario import RedisConnection, abort_scenario, check_condition, exit_with_result
+from launcher import Deployment, wait_until
+from lib.proxy import start_proxy
+from lib.scenario import RedisConnection, abort_scenario, check_condition, exit_with_result, start_thread
 
 DELAY_SECONDS, KEYS_PER_SECOND, LOAD_SECONDS, MAX_LATE_SECONDS = 0.002, 40_000, 15, 3
 KEYS_PER_COMMIT = 2_000 if "--control" in sys.argv else 20_000
 
 
-def start_thread(target: Callable[..., None], *arguments: object) -> None:
-    threading.Thread(target=target, args=arguments, daemon=True).start()
-
-
-def copy_delayed(source: socket.socket, destination: socket.socket) -> None:
+def copy_delayed(source: socket.socket, destination: socket.socket, _: bool) -> None:
     chunks: queue.SimpleQueue[tuple[float, bytes]] = queue.SimpleQueue()
 
     def send_chunks() -> None:
@@ -35,7 +31,6 @@ def copy_delayed(source: socket.socket, destination: socket.socket) -> None:
                 destination.sendall(chunk[1])
             destination.shutdown(socket.SHUT_RDWR)
 
-    destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     start_thread(send_chunks)
     with contextlib.suppress(OSError):
         while data := source.recv(1 << 18):
@@ -43,25 +38,9 @@ def copy_delayed(source: socket.socket, destination: socket.socket) -> None:
     chunks.put((0, b""))
 
 
-def start_proxy(target: Node) -> str:
-    """Return the flag that dials target through a new delaying proxy."""
-    host, port = target["address"].rsplit(":", 1)
-    listener = socket.create_server((host, 0))
-
-    def accept_connections() -> None:
-        while True:
-            with contextlib.suppress(OSError):
-                accepted, dialed = listener.accept()[0], socket.create_connection((host, int(port)))
-                start_thread(copy_delayed, accepted, dialed)
-                start_thread(copy_delayed, dialed, accepted)
-
-    start_thread(accept_connections)
-    return f"--peer-address={target['name']}={host}:{listener.getsockname()[1]}"
-
-
 with Deployment("kv1", "kv2", "kv3") as store:
     store.bootstrap_members()
-    store.start_nodes(*store.members, flags=[start_proxy(member) for member in store.members])
+    store.start_nodes(*store.members, flags=[start_proxy(member, copy_delayed) for member in store.members])
     store.brokers[0]["resp_socket"] = store.directory + "/redis.sock"
     store.brokers[0]["argv"] += ["--resp-socket", store.brokers[0]["resp_socket"]]
     store.start_nodes(*store.brokers)

@@ -1,42 +1,73 @@
-"""A slow link between two members."""
+"""Slow links between nodes."""
 
 import contextlib
 import socket
 import threading
 import time
+from collections.abc import Callable
 
 from launcher import Cluster, Node
-from lib.scenario import abort_scenario
+from lib.scenario import abort_scenario, start_thread
 
 CHUNK_BYTES = 5000
+
+
+def start_proxy(target: Node, copy_stream: Callable[[socket.socket, socket.socket, bool], None]) -> str:
+    """Return the flag that dials target through a new proxy. A thread runs copy_stream for each direction."""
+    host, port = target["address"].rsplit(":", 1)
+    listener = socket.create_server((host, 0))
+
+    def run_direction(source: socket.socket, destination: socket.socket, is_to_target: bool) -> None:
+        with contextlib.suppress(OSError):
+            destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            copy_stream(source, destination, is_to_target)
+
+    def accept_connections() -> None:
+        while True:
+            with contextlib.suppress(OSError):
+                accepted, dialed = listener.accept()[0], socket.create_connection((host, int(port)))
+                start_thread(run_direction, accepted, dialed, True)
+                start_thread(run_direction, dialed, accepted, False)
+
+    start_thread(accept_connections)
+    return f"--peer-address={target['name']}={host}:{listener.getsockname()[1]}"
+
+
+class SharedUplink:
+    """Limits the sum of what one node sends to targets, while is_limited is set."""
+
+    def __init__(self, targets: list[Node], bytes_per_second: int, chunk_bytes: int) -> None:
+        self.bytes_per_second, self.chunk_bytes, self.is_limited = bytes_per_second, chunk_bytes, False
+        self.lock, self.free_time = threading.Lock(), 0.0
+        self.flags = [start_proxy(target, self.copy_stream) for target in targets]
+
+    def copy_stream(self, source: socket.socket, destination: socket.socket, is_to_target: bool) -> None:
+        while data := source.recv(self.chunk_bytes):
+            if self.is_limited and is_to_target:
+                self.wait_for_transfer(len(data))
+            destination.sendall(data)
+        destination.shutdown(socket.SHUT_RDWR)
+
+    def wait_for_transfer(self, byte_count: int) -> None:
+        with self.lock:
+            end_time = self.free_time = max(self.free_time, time.monotonic()) + byte_count / self.bytes_per_second
+        time.sleep(max(end_time - time.monotonic(), 0))
 
 
 class RateLimitingProxy:
     """Limits each connection to target while is_limited is set."""
 
     def __init__(self, target: Node, bytes_per_second: int) -> None:
-        host, port = target["address"].rsplit(":", 1)
-        self.target_address, self.listener = (host, int(port)), socket.create_server((host, 0))
-        self.flag = f"--peer-address={target['name']}={host}:{self.listener.getsockname()[1]}"
         self.bytes_per_second, self.is_limited, self.limited_bytes = bytes_per_second, False, 0
-        threading.Thread(target=self.accept_connections, daemon=True).start()
-
-    def accept_connections(self) -> None:
-        while True:
-            with contextlib.suppress(OSError):
-                accepted, dialed = self.listener.accept()[0], socket.create_connection(self.target_address)
-                for arguments in (accepted, dialed, True), (dialed, accepted, False):
-                    threading.Thread(target=self.copy_stream, args=arguments, daemon=True).start()
+        self.flag = start_proxy(target, self.copy_stream)
 
     def copy_stream(self, source: socket.socket, destination: socket.socket, is_to_target: bool) -> None:
-        with contextlib.suppress(OSError):
-            destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(CHUNK_BYTES):
-                destination.sendall(data)
-                if self.is_limited and is_to_target:
-                    self.limited_bytes += len(data)
-                    time.sleep(len(data) / self.bytes_per_second)
-            destination.shutdown(socket.SHUT_RDWR)
+        while data := source.recv(CHUNK_BYTES):
+            destination.sendall(data)
+            if self.is_limited and is_to_target:
+                self.limited_bytes += len(data)
+                time.sleep(len(data) / self.bytes_per_second)
+        destination.shutdown(socket.SHUT_RDWR)
 
 
 def interpose_proxy(cluster: Cluster, source: Node, target: Node, bytes_per_second: int) -> RateLimitingProxy:

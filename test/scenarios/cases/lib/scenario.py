@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 import urllib.request
+from collections.abc import Callable
 from typing import IO, NoReturn
 
 from launcher import Node
@@ -41,6 +42,10 @@ def get_metric(node: Node, name: str) -> float:
     with opener.open(f"http://{node['metrics_address']}/metrics", timeout=5) as response:
         lines = response.read().decode().splitlines()
     return sum(float(line.split()[-1]) for line in lines if line.startswith((name + " ", name + "{")))
+
+
+def start_thread(target: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=target, args=arguments, daemon=True).start()
 
 
 def collect_lines(stream: IO[str]) -> list[str]:
