@@ -13,6 +13,8 @@ import (
 const (
 	// bytesPerBucket sizes the index for records of about 96 bytes at 60% occupancy.
 	bytesPerBucket = 1024
+	// An index starts with minBucketCount buckets, grows to middleBucketCount, and then to its full size.
+	minBucketCount, middleBucketCount = 1 << bucketBits, 4 << bucketBits
 	// A deletionSlot holds the high bits of a fingerprint, its tag, above a position of positionBits bits.
 	positionBits = 44
 	positionMask = 1<<positionBits - 1
@@ -32,16 +34,22 @@ const (
 //
 // A record is valid if the index has it, its position is at least validFrom, and
 // no directory of its key was deleted after it was appended.
+//
+// The index grows before one record displaces another, up to maxBucketCount. A few thousand keys would
+// otherwise touch every page of it, which costs more than fetching them. See journal/wide-reads.md.
 type entryRing struct {
 	recordLog
-	buckets   []bucket
-	deletions deletionTable
+	buckets        []bucket
+	maxBucketCount int
+	deletions      deletionTable
 }
 
 // newEntryRing returns an empty ring, whose index suits a cache of indexedBytes.
 func newEntryRing(records recordLog, indexedBytes int) entryRing {
 	bucketCount := 1 << (bits.Len(uint(indexedBytes/bytesPerBucket)|1) - 1)
-	return entryRing{recordLog: records, buckets: make([]bucket, bucketCount), deletions: newDeletionTable(bucketCount)}
+	return entryRing{
+		recordLog: records, buckets: make([]bucket, min(bucketCount, minBucketCount)), maxBucketCount: bucketCount, deletions: newDeletionTable(bucketCount),
+	}
 }
 
 func (r *entryRing) getBucket(keyFingerprint uint32) *bucket {
@@ -136,14 +144,36 @@ func (r *entryRing) setPosition(keyFingerprint uint32, position uint64) {
 	if index == bucketSlots {
 		index = b.findOldestSlot()
 	}
+	if len(r.buckets) < r.maxBucketCount && b.getPosition(index) >= r.validFrom && b.getFingerprint(index, keyFingerprint) != keyFingerprint {
+		r.growIndex()
+		r.setPosition(keyFingerprint, position)
+		return
+	}
 	b.setSlot(index, keyFingerprint, position)
+}
+
+// growIndex splits each bucket, so no slot displaces another.
+func (r *entryRing) growIndex() {
+	previous, bucketCount := r.buckets, r.maxBucketCount
+	if len(previous) < middleBucketCount {
+		bucketCount = min(bucketCount, middleBucketCount)
+	}
+	r.buckets = make([]bucket, bucketCount)
+	clear(r.buckets) // A page that is first read and then written faults twice.
+	for bucketIndex := range previous {
+		for index := range bucketSlots {
+			if position := previous[bucketIndex].getPosition(index); position >= r.validFrom {
+				r.setPosition(previous[bucketIndex].getFingerprint(index, uint32(bucketIndex)), position)
+			}
+		}
+	}
 }
 
 // preventOverflow empties the ring, after 16 TiB of records, unless it has the positions for a whole batch.
 func (r *entryRing) preventOverflow() {
 	if r.end+maxBatchBytes > positionMask {
 		clear(r.buckets)
-		r.deletions = newDeletionTable(len(r.buckets))
+		r.deletions = newDeletionTable(r.maxBucketCount)
 		r.restart()
 	}
 }
