@@ -122,6 +122,7 @@ typedef enum {
   TYPE_USAGE_REPORT = 46,
   TYPE_LIST_WAITS = 47,
   TYPE_GRANT_USERS = 48,
+  TYPE_RECEIPT = 49,
   TYPE_ROSTER = 60,
 } message_type;
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/model/kv"
 )
 
@@ -16,9 +18,6 @@ func fillFetchWindow(c *testClient) (lastID uint64) {
 	}
 	return lastID
 }
-
-// segmentTestWindow gives a fetch window of four segments.
-const segmentTestWindow = 128
 
 // writeWideKeys gives each of keyCount keys its own name as its value.
 func writeWideKeys(w *testWorld, member *scriptedMember, keyCount int) (keys []string) {
@@ -33,16 +32,16 @@ func writeWideKeys(w *testWorld, member *scriptedMember, keyCount int) (keys []s
 }
 
 func TestWideReadsPassABurstInSegmentsAndShareThem(t *testing.T) {
-	const keyCount, readerCount = 1000, 10
-	w, member, c := startRelayWithWindow(t, segmentTestWindow)
+	const keyCount, readerCount = 3000, 10
+	w, member, c := startPacedRelay(t)
 	keys, reader := writeWideKeys(w, member, keyCount), w.connect("relay")
 	lastID := fillFetchWindow(c)
 	w.Run(5 * time.Millisecond)
 	for range readerCount {
 		reader.sendRead(atLeast(0), keys...)
 	}
-	if w.Run(windowTestDelay / 2); member.readKeyCount != 1024+2*256 {
-		t.Fatalf("%d keys were in flight, expected the least window of 1024 and two segments of 256", member.readKeyCount)
+	if w.Run(windowTestDelay / 2); member.readKeyCount != 256+16*128 {
+		t.Fatalf("%d keys were in flight, expected the least window of 256 and 16 segments of 128", member.readKeyCount)
 	}
 	for id := range uint64(readerCount) {
 		reader.expectValues(id+1, keys...)
@@ -55,23 +54,60 @@ func TestWideReadsPassABurstInSegmentsAndShareThem(t *testing.T) {
 	}
 }
 
-// Two segments in each round trip would need 20 round trips.
-func TestSegmentsAlsoUseTheFetchWindow(t *testing.T) {
-	for minWindow, maxDuration := range map[int]time.Duration{segmentTestWindow: 8 * windowTestDelay, 0: 9 * windowTestDelay} { // 0 selects the default.
-		w, member, c := startRelayWithWindow(t, minWindow)
-		keys := writeWideKeys(w, member, kv.MaxReadKeys)
-		fillFetchWindow(c)
-		startTime := w.Now()
-		c.expectValues(c.sendRead(atLeast(0), keys...), keys...)
-		if elapsed := w.Now() - startTime; elapsed > maxDuration {
-			t.Errorf("with MinCommitWindow %d, the read took %v, expected at most %v", minWindow, elapsed, maxDuration)
+// 16 segments in each round trip would need 5 round trips for each read.
+func TestSegmentsInFlightGrowWhileTheParentAnswersPromptly(t *testing.T) {
+	w, member, c := startPacedRelay(t)
+	keys := writeWideKeys(w, member, 2*kv.MaxReadKeys)
+	for index, limit := range []time.Duration{9 * windowTestDelay / 2, 5 * windowTestDelay / 2} {
+		part, startTime := keys[index*kv.MaxReadKeys:][:kv.MaxReadKeys], w.Now()
+		c.expectValues(c.sendRead(atLeast(0), part...), part...)
+		if elapsed := w.Now() - startTime; elapsed > limit {
+			t.Errorf("read %d took %v, expected at most %v", index, elapsed, limit)
 		}
+	}
+}
+
+// The wide replies are 24 MB, which take 1.2 s on the relay's link.
+func TestSmallRepliesPassTheWideRepliesOfAllLeaves(t *testing.T) {
+	const leafCount, maxLatency = 20, 40 * time.Millisecond
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	var keys, values, pairs []string
+	for index := range 4000 {
+		keys, values = append(keys, fmt.Sprint("job/", index)), append(values, fmt.Sprintf("%300d", index))
+		pairs = append(pairs, keys[index], values[index])
+	}
+	member.write(pairs...)
+	w.limitBandwidth(20e6, "relay")
+	w.startBroker("relay", broker.Config{Role: role.TopRelay}, "member")
+	var clients []*testClient
+	for index := range leafCount {
+		name := fmt.Sprint("leaf", index)
+		w.limitBandwidth(1e9, name)
+		w.startBroker(name, broker.Config{}, "relay")
+		clients = append(clients, w.connect(name))
+	}
+	other, startTime := w.connect("leaf0"), w.Now()
+	for _, c := range clients {
+		c.sendRead(atLeast(0), keys...)
+	}
+	for slices.ContainsFunc(clients, func(c *testClient) bool { return c.frames[1] == nil }) {
+		sendTime := w.Now()
+		if other.expectValues(other.sendRead(atLeast(0), fmt.Sprint("other/", sendTime)), ""); w.Now()-sendTime > maxLatency {
+			t.Fatalf("a small read took %v, expected at most %v", w.Now()-sendTime, maxLatency)
+		}
+	}
+	if elapsed := w.Now() - startTime; elapsed > 1500*time.Millisecond {
+		t.Errorf("the wide reads took %v, expected at most 1.5s", elapsed)
+	}
+	for _, c := range clients {
+		c.expectValues(1, values...)
 	}
 }
 
 func TestSegmentedReadComesFromOneSnapshot(t *testing.T) {
 	w, member, c := startPacedRelay(t)
-	keys := writeWideKeys(w, member, 2000)
+	keys := writeWideKeys(w, member, 4000)
 	fillFetchWindow(c)
 	id, values := c.sendRead(atLeast(0), keys...), slices.Clone(keys)
 	w.Run(windowTestDelay / 2)
@@ -82,7 +118,7 @@ func TestSegmentedReadComesFromOneSnapshot(t *testing.T) {
 
 func TestSegmentsRecoverFromAClosedLink(t *testing.T) {
 	w, member, c := startPacedRelay(t)
-	keys := writeWideKeys(w, member, 1000)
+	keys := writeWideKeys(w, member, 4000)
 	fillFetchWindow(c)
 	id := c.sendRead(atLeast(0), keys...)
 	w.Run(windowTestDelay / 2)

@@ -32,7 +32,7 @@ func TestTimeoutNamesWhatTheReadWaitedFor(t *testing.T) {
 		"a fetch of tree nodes from the parent" + satisfied: {&wire.List{Timeout: timeout, Freshness: atLeast(1)}},
 		"the parent to pin the snapshot" + satisfied:        {buildRead(wire.ModeExact, 1, 1)},
 		"the key to be written" + satisfied:                 {&wire.WaitKey{Timeout: 3 * linkDelay, Freshness: atLeast(1), Key: keys[0]}},
-		"its turn in the broker's read queue" + satisfied:   {buildRead(wire.ModeAtLeast, 1, len(keys)), buildRead(wire.ModeAtLeast, 1, 100)},
+		"its turn in the broker's read queue" + satisfied:   {buildRead(wire.ModeAtLeast, 1, len(keys)), buildRead(wire.ModeAtLeast, 1, 2000)},
 	} {
 		w := newTestWorld(t)
 		member := w.startMember("member", 1)

@@ -41,9 +41,12 @@ func TestReadPassesAnotherJobsBurst(t *testing.T) {
 		for index := range burstCount {
 			c.sendRead(atLeast(0), fmt.Sprintf("jobs/large/%d/address", index))
 		}
-		otherID := c.sendRead(atLeast(0), "jobs/small/0/address")
-		if w.Run(windowTestDelay / 2); member.readKeyCount != leastKeyCount {
-			t.Fatalf("role %d: %d keys were in flight, expected the least window of %d", brokerRole, member.readKeyCount, leastKeyCount)
+		otherID, expectedCount := c.sendRead(atLeast(0), "jobs/small/0/address"), leastKeyCount
+		if brokerRole != role.TopRelay {
+			expectedCount += 2 // The burst's first excess read and the other job's bypass the window.
+		}
+		if w.Run(windowTestDelay / 2); member.readKeyCount != expectedCount {
+			t.Fatalf("role %d: %d keys were in flight, expected %d", brokerRole, member.readKeyCount, expectedCount)
 		}
 		if w.Run(2 * windowTestDelay); c.frames[otherID] == nil || c.frames[uint64(burstCount)] != nil {
 			t.Fatalf("role %d: the other job's read did not pass the burst in the second round trip", brokerRole)

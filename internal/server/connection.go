@@ -97,6 +97,9 @@ func (c *connection) send(id uint64, message wire.Message) {
 	if isWide && frameBytes > maxNarrowReplyBytes {
 		s.wideReads.addReceiver(c)
 	}
+	if isWide && c.isSubscribed && c.revision >= wire.RevisionCapacity {
+		s.wideReads.awaitReceipt(c, id, frameBytes)
+	}
 }
 
 // sendFrame encodes message into buffer, which becomes the sender's scratch space unless it is too large.
@@ -113,6 +116,8 @@ type connectionSet struct {
 	memory  *memoryLedger
 	open    []*connection
 	filters filterTable
+	// subscriberCount is the number of open connections with isSubscribed.
+	subscriberCount int
 }
 
 func (s *connectionSet) add(c *connection) {
@@ -142,6 +147,9 @@ func (s *connectionSet) remove(c *connection) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.arrivals)) {
 		c.arrivals[id].arrivalSet.scheduleRenewal()
+	}
+	if c.isSubscribed {
+		s.subscriberCount--
 	}
 	s.filters.releaseFilter(c.filter)
 	c.filter = nil

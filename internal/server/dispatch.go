@@ -137,6 +137,9 @@ func (s *Server) dispatchStoreRequest(c *connection, messageType wire.Type, id u
 			return nil
 		}
 		return startRequest(s, c, id, body, s.arrivalSets.serveArrivalSets)
+	case wire.TypeReceipt:
+		s.WideReads.handleReceipt(c, id)
+		return nil
 	case wire.TypeWithdraw:
 		c.handleWithdraw(id)
 		return nil
@@ -259,6 +262,9 @@ func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 	}
 	c.send(0, &welcome)
 	s.sendRoster(c)
+	if hello.Subscribe {
+		s.connections.subscriberCount++
+	}
 	if hello.Subscribe && hello.Filter {
 		c.filter = s.connections.filters.allocateFilter()
 	}

@@ -122,9 +122,9 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	if broker != nil {
 		s.Waiters.onWait = broker.SchedulePull
 	}
-	s.WideReads = newWideReadQueue(loop, s.memory)
-	s.sender = &sender{counters: &s.counters, wideReads: s.WideReads}
 	s.connections = &connectionSet{memory: s.memory}
+	s.WideReads = newWideReadQueue(loop, s.connections)
+	s.sender = &sender{counters: &s.counters, wideReads: s.WideReads}
 	s.announcer = newAnnouncer(loop, head, s.connections, cmp.Or(options.AnnounceInterval, defaultAnnounceInterval), backend.DescribeQuorum)
 	s.announcer.broker = broker
 	s.requests = newRequestTable(loop, head, s.memory, s.announcer, durationRecorder{counters: &s.counters, logger: options.Logger})

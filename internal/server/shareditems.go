@@ -8,6 +8,9 @@ import (
 	"holloway.example/rootcast/internal/platform/event"
 )
 
+// maxSharedItemBytes bounds the buffer of sharedItems, which stays allocated.
+const maxSharedItemBytes = maxScratchBytes
+
 // sharedItems holds the encoded items of one large reply, which connections write without a copy. The children
 // of a relay often read the same keys, and then share it, also at different versions. See journal/exchange.md.
 //
@@ -38,12 +41,17 @@ func (s *sharedItems) shareEncoding(conn event.Conn, items []kv.Item, maxBytes i
 func (c *connection) sendWideReply(id uint64, reply *wire.ReadReply) (frameBytes int) {
 	s, replyBytes := c.sender, measureReadReply(reply)
 	c.conn.PrepareSend(replyBytes)
-	if replyBytes > maxNarrowReplyBytes && replyBytes <= maxScratchBytes {
-		if encoded := s.sharedItems.shareEncoding(c.conn, reply.Items, replyBytes); encoded != nil {
-			s.frame = wire.AppendReplyHead(s.frame[:0], id, reply)
-			c.conn.SendParts(s.frame, encoded, nil)
-			return len(s.frame) + len(encoded)
-		}
+	if replyBytes <= maxNarrowReplyBytes {
+		return c.sendFrame(slices.Grow(s.frame[:0], replyBytes), id, reply)
 	}
-	return c.sendFrame(slices.Grow(s.frame[:0], replyBytes), id, reply)
+	var encoded []byte
+	if replyBytes <= maxSharedItemBytes {
+		encoded = s.sharedItems.shareEncoding(c.conn, reply.Items, replyBytes)
+	}
+	if encoded == nil {
+		encoded = wire.AppendItems(make([]byte, 0, replyBytes), reply.Items)
+	}
+	s.frame = wire.AppendReplyHead(s.frame[:0], id, reply)
+	c.conn.SendParts(s.frame, encoded, nil)
+	return len(s.frame) + len(encoded)
 }

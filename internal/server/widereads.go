@@ -8,11 +8,12 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/flow"
 )
 
 const (
 	// MaxNarrowReadKeys is the most keys of a read that is served without queuing.
-	MaxNarrowReadKeys   = 64
+	MaxNarrowReadKeys   = wire.MaxNarrowReadKeys
 	maxNarrowReplyBytes = MaxNarrowReadKeys * kv.MaxInlineBytes
 	// wideReadBudgetDivisor sets the share of Options.PendingBytes for the replies to wide reads.
 	wideReadBudgetDivisor = 4
@@ -21,6 +22,8 @@ const (
 	receiverStallTimeout = 500 * time.Millisecond
 	// maxSharedOutputAge is how long a restricted user's unwritten reply delays other users' reads.
 	maxSharedOutputAge = 500 * time.Millisecond
+	// minWindowBytesPerChild sets the least limit of the reply window. For 109 children it is 2 ms of a link of 200 MB/s.
+	minWindowBytesPerChild = 4 << 10
 )
 
 // measureReadReply returns an upper bound on the size of reply's frame. Growing a buffer to it step by step allocates five times as much.
@@ -51,6 +54,16 @@ type WideReadQueue struct {
 	// isOutputFull is cleared only by pollTimer, so that new reads do not pass the queued ones.
 	isOutputFull bool
 	pollTimer    event.Timer
+	// window holds the replies to child brokers. expiryTimer runs while isExpiryScheduled.
+	window            flow.ReplyWindow[replyID]
+	expiryTimer       event.Timer
+	isExpiryScheduled bool
+	connections       *connectionSet
+}
+
+type replyID struct {
+	connection *connection
+	id         uint64
 }
 
 // receiver is a connection that was sent a large reply, and the last change of its unwritten output.
@@ -74,14 +87,43 @@ func (u *userOutput) remove(r *Request) {
 	u.queue.remove(r)
 }
 
-func newWideReadQueue(loop event.Loop, memory *memoryLedger) *WideReadQueue {
-	q := &WideReadQueue{loop: loop, memory: memory, queue: requestHeap{slot: wideReadHeap}}
+func newWideReadQueue(loop event.Loop, connections *connectionSet) *WideReadQueue {
+	q := &WideReadQueue{loop: loop, memory: connections.memory, connections: connections, queue: requestHeap{slot: wideReadHeap}}
 	q.pollTimer = loop.NewTimer(func() {
 		q.isOutputFull = false
 		q.requeueUnblockedReads()
 		q.ResumeReads()
 	})
+	q.expiryTimer = loop.NewTimer(func() {
+		q.isExpiryScheduled = false
+		q.expireReplies()
+		q.ResumeReads()
+	})
 	return q
+}
+
+func (q *WideReadQueue) getMinWindowBytes() int {
+	return q.connections.subscriberCount * minWindowBytesPerChild
+}
+
+// awaitReceipt counts a reply that was just sent to a child broker.
+func (q *WideReadQueue) awaitReceipt(c *connection, id uint64, frameBytes int) {
+	q.window.AddReply(replyID{c, id}, frameBytes, q.loop.Now())
+	if !q.isExpiryScheduled {
+		q.expireReplies()
+	}
+}
+
+func (q *WideReadQueue) expireReplies() {
+	if delay := q.window.ExpireReplies(q.loop.Now()); delay > 0 {
+		q.isExpiryScheduled = true
+		q.expiryTimer.Reset(delay)
+	}
+}
+
+func (q *WideReadQueue) handleReceipt(c *connection, id uint64) {
+	q.window.ObserveReceipt(replyID{c, id}, q.getMinWindowBytes(), q.loop.Now())
+	q.ResumeReads()
 }
 
 // getLimit bounds the largest possible replies to fetchingCount keys, and also the output of receivers.
@@ -108,6 +150,9 @@ func (q *WideReadQueue) isUserBlocked(c *connection) bool {
 
 // hasSharedOutputSpace measures the receivers. It ignores stalled ones, which the transport closes if it needs their memory.
 func (q *WideReadQueue) hasSharedOutputSpace() bool {
+	if q.window.IsFull(q.getMinWindowBytes()) {
+		return false
+	}
 	if q.isOutputFull || len(q.receivers) == 0 {
 		return !q.isOutputFull
 	}

@@ -116,12 +116,6 @@ func (c *Entries) Lookup(keys [][]byte, items []kv.Item, missing []int) []int {
 	return missing
 }
 
-// Contains reports whether key is cached. It does not renew the entry.
-func (c *Entries) Contains(key []byte) bool {
-	keyFingerprint := c.hasher.HashKey(key)
-	return c.hasEntry(key, keyLocation{keyFingerprint, c.main.findPosition(keyFingerprint)})
-}
-
 func (c *Entries) hasEntry(key []byte, location keyLocation) bool {
 	var item kv.Item
 	return c.main.readItem(c.hasher, key, location.position, &item) || c.probation.findItem(c.hasher, key, location.fingerprint, &item)

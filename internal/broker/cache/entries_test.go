@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,6 +55,12 @@ func (c *Entries) Put(key []byte, item kv.Item) {
 	c.preventOverflow()
 	keyFingerprint := c.hasher.HashKey(key)
 	c.putItem(key, &item, keyLocation{keyFingerprint, c.main.findPosition(keyFingerprint)}, true)
+}
+
+// Contains reports whether key is cached. It does not renew the entry.
+func (c *Entries) Contains(key []byte) bool {
+	keyFingerprint := c.hasher.HashKey(key)
+	return c.hasEntry(key, keyLocation{keyFingerprint, c.main.findPosition(keyFingerprint)})
 }
 
 func TestScanDoesNotEvictRereadEntries(t *testing.T) {
@@ -313,5 +320,36 @@ func TestShrinkDropsOnlyTheOldestEntries(t *testing.T) {
 	readThrough(entries, "later/", keyCount, valueBytes)
 	if missCount := countMisses("new/", keyCount/2) + countMisses("later/", keyCount); missCount > 0 {
 		t.Errorf("%d entries were evicted after the spare bytes were returned, expected none", missCount)
+	}
+}
+
+// An index that has its full size from the start is the reference. A smaller one may only invalidate more.
+func TestGrowingIndexKeepsEntriesAndInvalidations(t *testing.T) {
+	const keyCount = 150_000
+	growing, full := newTestEntries(64<<20), newTestEntries(64<<20)
+	full.main.buckets = make([]bucket, full.main.maxBucketCount)
+	random, sizes := rand.New(rand.NewPCG(1, 2)), map[int]bool{}
+	for number := range keyCount {
+		invalidated := fmt.Sprint("key/", random.IntN(number+1))
+		for _, entries := range []*Entries{growing, full} {
+			entries.Put(fmt.Append(nil, "key/", number), makeNumberedItem(number, 8))
+			if number%4 == 0 {
+				entries.InvalidateKey(testHasher.HashString(invalidated))
+			}
+		}
+		sizes[len(growing.main.buckets)] = true
+	}
+	lostCount := 0
+	for number := range keyCount {
+		key := fmt.Append(nil, "key/", number)
+		expected, isExpected := lookupKey(full, key)
+		if actual, isCached := lookupKey(growing, key); isCached && (!isExpected || actual.Version != expected.Version) {
+			t.Fatalf("key %q has version %d, expected %d", key, actual.Version, expected.Version)
+		} else if isCached != isExpected {
+			lostCount++
+		}
+	}
+	if lostCount > 5 || len(sizes) != 3 {
+		t.Errorf("the index lost %d entries and had the sizes %v, expected at most 5 and three sizes", lostCount, sizes)
 	}
 }

@@ -47,11 +47,12 @@ type Entries struct {
 	// The remaining fields are scratch space.
 	read      wire.Read
 	readReply wire.ReadReply
+	lookup    *server.Lookup
 }
 
 // NewEntries returns an Entries on which SetCache must be called first.
 func NewEntries(loop event.Loop, head *server.Head, links *upstream.Upstream, counters *Counters) *Entries {
-	return &Entries{loop: loop, head: head, upstream: links, counters: counters}
+	return &Entries{loop: loop, head: head, upstream: links, counters: counters, lookup: new(server.Lookup)}
 }
 
 // SetCache replaces the cache with entries, which it empties.
@@ -70,17 +71,19 @@ type keyFetch struct {
 	keys         [][]byte
 	fingerprints []uint32
 	// isPartial is set if keys omits some that other fetches had asked for.
-	isPartial bool
+	isPartial, mayShare bool
 	// hedger is nil unless the fetch may be hedged with readKeys, which are all keys of its read.
 	hedger   *upstream.Hedger
 	readKeys [][]byte
 	sendTime time.Duration
-	// done belongs to the read that started the fetch, and is nil once it was called.
-	done   func(*wire.ReadReply, error)
-	joined []func(*wire.ReadReply, error)
-	// request is that of done, and joinedRequests are those of joined. Each is retained until its callback is called.
-	request        *server.Request
-	joinedRequests []*server.Request
+	// done and request belong to the read that started the fetch. done is nil once it was called, and request is retained until then.
+	done    func(*wire.ReadReply, error)
+	request *server.Request
+	// awaitedCount is the number of replies that done waits for: this fetch's own, unless it has no keys, and those
+	// of the fetches that have it in joined. The parent answers them in any order. err is the first of their errors.
+	awaitedCount int
+	err          error
+	joined       []*keyFetch
 	// onReply is handleReply.
 	onReply upstream.ReplyHandler
 }
@@ -129,40 +132,40 @@ func (e *Entries) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []in
 // fetchKeys obtains keys for r at minVersion or later, so the caller looks them up again.
 // If mayShare, it may rely on fetches in flight, and then has no reply to pass to done.
 // A reply is for keys, or for readKeys, of which keys is a subsequence. Both must stay valid until done is called.
-// The fetches of one batch of events leave in one write.
-func (e *Entries) fetchKeys(r *server.Request, keys, readKeys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error)) {
+// The fetches of one batch of events leave in one write. sentCount is the number of keys that it has asked for.
+func (e *Entries) fetchKeys(r *server.Request, keys, readKeys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error)) (sentCount int) {
 	fetch, hasher := e.freeFetches.Take(e.allocateFetch), e.getHasher()
 	fetch.keys, fetch.minVersion, fetch.fingerprints = keys, minVersion, slices.Grow(fetch.fingerprints, len(keys))
 	for _, key := range keys {
 		fetch.fingerprints = append(fetch.fingerprints, hasher.HashKey(key))
 	}
+	fetch.done, fetch.request, fetch.readKeys, fetch.mayShare = done, r, readKeys, mayShare
 	if mayShare {
-		newestShared := fetch.omitKeysInFlight()
+		fetch.joinFetchesInFlight(len(readKeys) > wire.MaxNarrowReadKeys)
 		e.counters.CoalescedKeys += uint64(len(keys) - len(fetch.keys))
 		if len(fetch.keys) == 0 {
-			newestShared.joined, newestShared.joinedRequests = append(newestShared.joined, done), append(newestShared.joinedRequests, r)
-			fetch.recycle()
-			return
+			return 0
 		}
-	} else {
-		e.markContendedKeys(keys)
 	}
-	e.counters.FetchedKeys += uint64(len(fetch.keys))
-	e.upstream.Burst.CountKeys(len(fetch.keys), e.loop.TurnTime())
+	sentCount = len(fetch.keys)
+	e.counters.FetchedKeys += uint64(sentCount)
+	e.upstream.Burst.CountKeys(sentCount, e.loop.TurnTime())
 	e.lastKeyFetch++
-	fetch.sequence, fetch.isPartial, fetch.done, fetch.request = e.lastKeyFetch, len(fetch.keys) < len(keys), done, r
+	fetch.sequence, fetch.isPartial = e.lastKeyFetch, len(fetch.keys) < len(keys)
+	fetch.awaitedCount++
 	for _, keyFingerprint := range fetch.fingerprints {
 		e.keyFetches.set(keyFingerprint, fetch)
 	}
 	if err := fetch.sendRequest(); err != nil {
 		fetch.finish(nil, err)
 	} else if len(readKeys) <= upstream.MaxHedgedKeys {
-		fetch.hedger, fetch.readKeys, fetch.sendTime = e.upstream.FetchHedger, readKeys, e.loop.TurnTime()
+		fetch.hedger, fetch.sendTime = e.upstream.FetchHedger, e.loop.TurnTime()
 		if minVersion > e.head.Version() {
 			fetch.hedger = e.upstream.PullHedger
 		}
 		fetch.hedger.AddCandidate(fetch, fetch.sequence, fetch.sendTime)
 	}
+	return sentCount
 }
 
 func (f *keyFetch) sendRequest() error {
@@ -171,15 +174,18 @@ func (f *keyFetch) sendRequest() error {
 	e.read = wire.Read{Timeout: upstream.SharedRequestTimeout, Freshness: wire.Freshness{Version: f.minVersion}, Keys: f.keys}
 	err := f.parent.StartCall(&e.read, f.onReply)
 	e.read.Keys = nil
-	if err == nil && f.minVersion <= e.head.Version() {
+	// A wide fetch may wait in the parent, so its latency says nothing about the link.
+	if err == nil && f.minVersion <= e.head.Version() && !f.isWide() {
 		f.parent.SampleFetch()
 	}
 	return err
 }
 
 func (f *keyFetch) hasWaitingRequest() bool {
-	return f.done != nil && !f.request.IsFinished() || slices.ContainsFunc(f.joinedRequests, func(r *server.Request) bool { return !r.IsFinished() })
+	return f.isAwaited() || slices.ContainsFunc(f.joined, (*keyFetch).isAwaited)
 }
+
+func (f *keyFetch) isAwaited() bool { return f.done != nil && !f.request.IsFinished() }
 
 // resendRequest continues a fetch whose link has closed with cause, if a request waits for it and a parent of the same store has replaced that link.
 // A failure would also open the send window while there is no parent, and so fail every queued read.
@@ -215,49 +221,88 @@ func (f *keyFetch) finish(reply *wire.ReadReply, err error) {
 	for _, keyFingerprint := range f.fingerprints {
 		e.keyFetches.remove(keyFingerprint, f)
 	}
-	if err == nil {
+	switch {
+	case err != nil:
+	case !f.mayShare && f.mergeWithCache(reply):
+		// The reply is not stored, because that could overwrite the Data of the merged items.
+		reply = &e.lookup.Reply
+		defer clear(reply.Items) // Some alias the frame.
+	default:
 		err = e.storeEntries(f.keys, reply)
 	}
 	if f.isPartial || err == nil && !e.isCoveredByPolicy(reply) {
 		reply = nil
 	}
-	f.finishRead(reply, err)
-	for _, resume := range f.joined {
-		resume(nil, err)
+	joined, hedger, sendTime := f.joined, f.hedger, f.sendTime
+	f.countReply(reply, err)
+	for _, other := range joined {
+		other.countReply(nil, err)
 	}
-	if err == nil && f.hedger != nil {
-		f.hedger.ObserveReply(f.sendTime)
+	if err == nil && hedger != nil {
+		hedger.ObserveReply(sendTime)
 	}
-	f.recycle()
 }
 
-// omitKeysInFlight removes the keys that a suitable fetch has asked for, and returns the newest such fetch.
-// A fetch is suitable if its reply will be new enough and will come no later than one for f.minVersion.
-func (f *keyFetch) omitKeysInFlight() (newest *keyFetch) {
+// mergeWithCache reports whether reply has those of readKeys that the cache lacks, and sets Entries.lookup to the items of all.
+// Both must be of the head's version. So a read does not need keys that cannot stay cached, such as two with one fingerprint.
+func (f *keyFetch) mergeWithCache(reply *wire.ReadReply) bool {
+	e := f.table
+	if len(f.keys) == len(f.readKeys) || len(reply.Items) != len(f.keys) || reply.Version != e.head.Version() {
+		return false
+	}
+	keys, items := f.keys, reply.Items
+	for _, index := range e.lookup.FillReply(e, e.head, f.readKeys) {
+		offset := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Equal(key, f.readKeys[index]) })
+		if offset < 0 {
+			return false
+		}
+		keys, items = keys[offset:], items[offset:]
+		e.lookup.Reply.Items[index] = items[0]
+	}
+	return true
+}
+
+// countReply finishes the read and recycles f, unless f awaits another reply.
+func (f *keyFetch) countReply(reply *wire.ReadReply, err error) {
+	if f.awaitedCount--; f.err == nil {
+		f.err = err
+	}
+	if f.awaitedCount == 0 {
+		f.finishRead(reply, f.err)
+		f.recycle()
+	}
+}
+
+// joinFetchesInFlight removes the keys that a suitable fetch has asked for, and awaits each such fetch. A fetch is suitable if its
+// reply will be new enough and needs no later version than f.minVersion. A wide one may wait in the parent, so it suits only a wide read.
+func (f *keyFetch) joinFetchesInFlight(isWide bool) {
 	e, keys, keptCount := f.table, f.keys, 0
 	version := e.head.Version()
 	for index, keyFingerprint := range f.fingerprints {
 		other := e.keyFetches.get(keyFingerprint)
-		isShared := other != nil && max(other.minVersion, version) == max(f.minVersion, version)
+		isShared := other != nil && max(other.minVersion, version) == max(f.minVersion, version) && (isWide || !other.isWide())
 		if isShared && len(keys) > 1 && e.contended.contains(keyFingerprint) {
 			e.contended.expire(e.loop.Now())
 			isShared = false
 		}
 		switch {
-		case !isShared && newest == nil:
+		case !isShared && f.awaitedCount == 0:
 			keptCount++
 		case !isShared:
 			f.keys[keptCount], f.fingerprints[keptCount] = keys[index], keyFingerprint
 			keptCount++
-		case newest == nil:
-			newest, f.keys = other, slices.Clone(keys)
-		case other.sequence > newest.sequence:
-			newest = other
+		case len(other.joined) == 0 || other.joined[len(other.joined)-1] != f:
+			if f.awaitedCount == 0 {
+				f.keys = slices.Clone(keys)
+			}
+			other.joined = append(other.joined, f)
+			f.awaitedCount++
 		}
 	}
 	f.keys, f.fingerprints = f.keys[:keptCount], f.fingerprints[:keptCount]
-	return newest
 }
+
+func (f *keyFetch) isWide() bool { return len(f.keys) > wire.MaxNarrowReadKeys }
 
 // WaitForKey implements server.Backend.
 func (e *Entries) WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, error)) {
@@ -286,15 +331,6 @@ func (e *Entries) storeEntries(keys [][]byte, reply *wire.ReadReply) error {
 // hedged reply is newer than its head, and was checked against the parent's policy only.
 func (e *Entries) isCoveredByPolicy(reply *wire.ReadReply) bool {
 	return reply.Version <= e.head.Version() || e.upstream.Parent() != nil && e.upstream.Parent().Policy().Version == e.head.Policy.Version
-}
-
-// markContendedKeys is called with the keys of a read that still misses after a fetch.
-func (e *Entries) markContendedKeys(keys [][]byte) {
-	for _, key := range keys {
-		if !e.Cache.Contains(key) {
-			e.contended.add(e.getHasher().HashKey(key))
-		}
-	}
 }
 
 func (f *keyFetch) IsOpen(sequence uint64) bool { return f.sequence == sequence && f.done != nil }

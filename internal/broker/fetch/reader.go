@@ -51,15 +51,16 @@ type Reader struct {
 	forwardedBytes int
 	// narrowKeyCount is the number of keys that reads other than wide ones are fetching at the head.
 	narrowKeyCount int
-	marks          versionMarks
-	freeReads      server.FreeList[entryRead]
-	lookup         *server.Lookup
+	// bypassKeyCount of those are beyond the window. No more start from bypassLimit on.
+	bypassKeyCount, bypassLimit int
+	marks                       versionMarks
+	freeReads                   server.FreeList[entryRead]
 }
 
 // NewReader returns a Reader on which ConfigureReads must be called first.
 func NewReader(entries *Entries, waiters *server.WaiterTable, wideReads *server.WideReadQueue) *Reader {
 	return &Reader{
-		loop: entries.loop, head: entries.head, entries: entries, waiters: waiters, wideReads: wideReads, counters: entries.counters, lookup: new(server.Lookup),
+		loop: entries.loop, head: entries.head, entries: entries, waiters: waiters, wideReads: wideReads, counters: entries.counters,
 	}
 }
 
@@ -67,10 +68,11 @@ func NewReader(entries *Entries, waiters *server.WaiterTable, wideReads *server.
 func (m *Reader) ConfigureReads(pendingBytes, minWindow int, isBelowRelay bool) {
 	m.pendingBytes, m.window.IsNested = pendingBytes, isBelowRelay
 	m.window.SetMinLimit(minWindow)
+	m.bypassLimit = minWindow / 2
 }
 
 // DropScratch releases the items of the last lookup.
-func (m *Reader) DropScratch() { m.lookup = new(server.Lookup) }
+func (m *Reader) DropScratch() { m.entries.lookup = new(server.Lookup) }
 
 // ReadKeys implements server.BrokerBackend.
 func (m *Reader) ReadKeys(r *server.Request, keys [][]byte, items []kv.Item, missing []int, done func(*wire.ReadReply)) {
@@ -85,6 +87,15 @@ func (m *Reader) isWide(keyCount int) bool {
 	return keyCount > server.MaxNarrowReadKeys || keyCount > 1 && m.narrowKeyCount*kv.MaxInlineBytes > m.pendingBytes
 }
 
+// mayBypassWindow reports whether a read that is not part of a burst may start beside the full window. Below a
+// relay, the burst's fetches wait in that relay's queue, so even the next turn in this window can be far away.
+func (m *Reader) mayBypassWindow(key []byte, cost int) bool {
+	if !m.window.IsNested || m.bypassKeyCount >= m.bypassLimit {
+		return false
+	}
+	return m.bypassKeyCount == 0 && m.window.Queue.IsEmpty() || m.window.Queue.IsOvertaking(0, key, cost)
+}
+
 // waitForWindow queues r under user zero, because a relay does not know the user of a read.
 func (m *Reader) waitForWindow(r *server.Request, key []byte, cost int, resume func()) {
 	m.counters.PacedReads++
@@ -94,8 +105,8 @@ func (m *Reader) waitForWindow(r *server.Request, key []byte, cost int, resume f
 
 // entryRead is a point read that could not be answered at once.
 //
-// Its answer is always one lookup at the head, or one reply of the parent, so it
-// cannot mix snapshots. The first fetch asks only for what is missing. If a lookup
+// Its answer is one lookup at the head, one reply of the parent, or both at one
+// version, so it cannot mix snapshots. The first fetch asks only for what is missing. If a lookup
 // still misses after it, the second asks for all keys and its reply is the answer,
 // so keys that are written constantly cannot make the read loop. Among thousands of
 // keys one is often lost meanwhile, so a wide read may first repeat a small fetch. See journal/exchange.md.
@@ -109,10 +120,9 @@ type entryRead struct {
 	selectedKeys [][]byte
 
 	fetchCount int
-	segment    segmentState
 	// Of the fetch in flight: its shares of Reader.forwardedBytes and Reader.wideReads.
-	forwardedBytes               int
-	wideKeyCount, narrowKeyCount int
+	forwardedBytes                               int
+	wideKeyCount, narrowKeyCount, bypassKeyCount int
 	// windowKeyCount is its share of Reader.fetchWindow, since fetchTime.
 	windowKeyCount int
 	fetchTime      time.Duration
@@ -124,10 +134,10 @@ func (m *Reader) allocateRead() *entryRead {
 	return e
 }
 
-// finish answers the read, and recycles it. A segment is not recycled, because its second queue may still refer to it.
+// finish answers the read, and recycles it.
 func (e *entryRead) finish(reply *wire.ReadReply) {
 	e.done(reply)
-	if e.segment == 0 && len(e.keys) <= maxFreeKeyCount {
+	if len(e.keys) <= maxFreeKeyCount {
 		clear(e.selectedKeys)
 		*e = entryRead{reader: e.reader, onFetch: e.onFetch, selectedKeys: e.selectedKeys}
 		e.reader.freeReads.Put(e)
@@ -139,7 +149,7 @@ func (e *entryRead) step() { e.continueFrom(nil, nil) }
 // continueFrom is step with the result of a lookup at the head, unless missing is empty.
 func (e *entryRead) continueFrom(items []kv.Item, missing []int) {
 	m, r := e.reader, e.request
-	isWide := e.segment == 0 && m.isWide(len(e.keys))
+	isWide := m.isWide(len(e.keys))
 	if r.MinVersion() > m.head.Version() {
 		if len(e.keys) == 0 || isWide || m.forwardedBytes+r.Cost() > m.pendingBytes/8 {
 			// Reads that pile up share one pull, and the waiter table bounds them.
@@ -157,11 +167,11 @@ func (e *entryRead) continueFrom(items []kv.Item, missing []int) {
 		return
 	}
 	if len(missing) == 0 {
-		missing = m.lookup.FillReply(m.entries, m.head, e.keys)
-		items = m.lookup.Reply.Items
+		missing = m.entries.lookup.FillReply(m.entries, m.head, e.keys)
+		items = m.entries.lookup.Reply.Items
 	}
 	if len(missing) == 0 {
-		e.finish(&m.lookup.Reply)
+		e.finish(&m.entries.lookup.Reply)
 	} else {
 		e.fetchMissing(items, missing, isWide)
 	}
@@ -170,35 +180,45 @@ func (e *entryRead) continueFrom(items []kv.Item, missing []int) {
 // fetchMissing starts a fetch at the head, or queues the read. Only such fetches are paced, because a far-future token would hold the window.
 func (e *entryRead) fetchMissing(items []kv.Item, missing []int, isWide bool) {
 	m, keys := e.reader, e.keys
-	mustWait := e.fetchCount == 0 && e.segment == 0 && m.window.IsFull()
-	if mustWait && len(keys) <= server.MaxNarrowReadKeys {
+	isSegmented := e.fetchCount == 0 && len(keys) > server.MaxNarrowReadKeys
+	isBypassing := e.fetchCount == 0 && !isSegmented && m.window.IsFull()
+	if isBypassing && !m.mayBypassWindow(keys[missing[0]], len(missing)) {
 		m.waitForWindow(e.request, keys[missing[0]], len(missing), e.step)
 		return
 	}
-	if e.mayFetchPartially(len(missing)) {
-		keys = e.selectKeysToFetch(missing, items, m.marks.getSettledVersion(m.loop.Now(), m.head.Version()))
+	if e.fetchCount > 0 {
+		for _, index := range missing {
+			m.entries.contended.add(m.entries.getHasher().HashKey(keys[index]))
+		}
 	}
-	windowCost := len(keys)
+	if e.mayFetchPartially(len(missing)) {
+		e.selectedKeys = m.appendKeysToFetch(slices.Grow(e.selectedKeys[:0], len(keys)), keys, missing, items, e.fetchCount > 0)
+		keys = e.selectedKeys
+	}
 	switch {
-	case mustWait:
-		e.fetchSegments(keys)
-		return
+	case isSegmented && len(keys) <= maxUncountedKeys:
 	case isWide && !m.wideReads.HasFetchSpace():
 		m.wideReads.Add(e.request, len(e.keys), e.step)
 		return
 	case isWide:
-		// A wide read has a budget of its own, and must not close the window by itself.
-		e.wideKeyCount, windowCost = len(keys), min(len(keys), server.MaxNarrowReadKeys)
-		m.wideReads.CountFetchingKeys(len(keys))
+		if e.wideKeyCount = len(keys); e.fetchCount > 0 {
+			e.wideKeyCount = len(e.keys) // The reply answers the read without a wait for output space.
+		}
+		m.wideReads.CountFetchingKeys(e.wideKeyCount)
 	default:
 		e.narrowKeyCount = len(keys)
 		m.narrowKeyCount += len(keys)
 	}
-	if e.segment == segmentUnpaced {
-		m.segments.unpacedCount++
-	} else {
-		e.windowKeyCount, e.fetchTime = windowCost, m.loop.TurnTime()
-		m.window.StartRequest(windowCost)
+	if isSegmented {
+		e.fetchSegments(keys)
+		return
+	}
+	if isBypassing {
+		e.bypassKeyCount = len(keys)
+		m.bypassKeyCount += len(keys)
+	} else if len(keys) <= server.MaxNarrowReadKeys { // The latency of a larger fetch includes its wait for the parent's reply window.
+		e.windowKeyCount, e.fetchTime = len(keys), m.loop.TurnTime()
+		m.window.StartRequest(len(keys))
 	}
 	e.startFetch(keys)
 }
@@ -221,18 +241,18 @@ func (e *entryRead) mayFetchPartially(missingCount int) bool {
 	return len(e.keys) > server.MaxNarrowReadKeys && e.fetchCount < maxPartialFetches && missingCount <= len(e.keys)/2
 }
 
-// selectKeysToFetch returns the missing keys and those that were written after settledVersion.
-func (e *entryRead) selectKeysToFetch(missing []int, items []kv.Item, settledVersion uint64) [][]byte {
-	selected := slices.Grow(e.selectedKeys[:0], len(e.keys))
-	for index, key := range e.keys {
+// appendKeysToFetch takes a lookup of keys, and appends to selected the missing ones and those that were written recently.
+// A repeated fetch also takes the contended ones, which include each key that has the fingerprint of a missing one.
+func (m *Reader) appendKeysToFetch(selected, keys [][]byte, missing []int, items []kv.Item, isRepeated bool) [][]byte {
+	settledVersion := m.marks.getSettledVersion(m.loop.TurnTime(), m.head.Version())
+	for index, key := range keys {
 		if len(missing) > 0 && missing[0] == index {
 			missing = missing[1:]
-		} else if items[index].Version <= settledVersion {
+		} else if items[index].Version <= settledVersion && (!isRepeated || !m.entries.contended.contains(m.entries.getHasher().HashKey(key))) {
 			continue
 		}
 		selected = append(selected, key)
 	}
-	e.selectedKeys = selected
 	return selected
 }
 
@@ -242,12 +262,9 @@ func (e *entryRead) handleFetch(reply *wire.ReadReply, err error) {
 	m.forwardedBytes -= e.forwardedBytes
 	m.wideReads.CountFetchingKeys(-e.wideKeyCount)
 	m.narrowKeyCount -= e.narrowKeyCount
-	e.forwardedBytes, e.wideKeyCount, e.narrowKeyCount = 0, 0, 0
+	m.bypassKeyCount -= e.bypassKeyCount
+	e.forwardedBytes, e.wideKeyCount, e.narrowKeyCount, e.bypassKeyCount = 0, 0, 0, 0
 	defer m.wideReads.ResumeReads()
-	if e.segment == segmentUnpaced {
-		m.segments.unpacedCount--
-		defer m.segments.startUnpacedSegments()
-	}
 	if keyCount := e.windowKeyCount; keyCount > 0 {
 		e.windowKeyCount = 0
 		defer m.window.FinishRequest(keyCount, e.fetchTime, m.loop.TurnTime(), err)

@@ -1,69 +1,129 @@
 package fetch
 
 import (
-	"slices"
+	"cmp"
+	"time"
 
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
-	"holloway.example/rootcast/internal/server"
 )
 
 const (
-	// segmentKeys is a relay's least fetch window.
-	segmentKeys = 256
-	// maxUnpacedSegments is the number of segments that may be in flight beyond the fetch window.
-	maxUnpacedSegments = 2
+	// segmentKeyCount keeps the reply of a typical segment within the transport's read buffer, and a fraction of a millisecond on a link.
+	segmentKeyCount = 128
+	// minSegmentLimit keys may always be in flight. More would only wait in a parent that paces its replies.
+	minSegmentLimit = 16 * segmentKeyCount
+	// maxUncountedKeys is the largest fetch that needs no space in the WideReadQueue, so it does not wait for a whole larger one.
+	maxUncountedKeys = 8 * segmentKeyCount
 )
 
-// segmentQueue fetches the keys of wide reads that meet a full fetch window, segmentKeys at a time.
+// segmentQueue holds the wide reads whose next segment waits for earlier ones to return. They take turns.
 //
-// One fetch of thousands of keys would delay every other reply on the parent's link by its whole size. And behind a burst
-// of narrow reads, the wide reads of all children would end together, and their replies would congest the relay's own link.
-// So a segment starts at its turn in the window or at its turn here, whichever is first. See journal/exchange.md.
+// One fetch of thousands of keys would delay every other reply on the parent's link by its whole size, and needs buffers of that
+// size at both ends. Segments bypass the fetch window, because the parent paces their replies. See journal/wide-reads.md.
 type segmentQueue struct {
-	// waiting is in order of arrival, and may hold segments that the window has started.
-	waiting      []*entryRead
-	unpacedCount int
+	waiting []*segmentedFetch
+	// keyCount is the number of keys in flight. A key that another fetch has asked for does not count.
+	keyCount   int
+	isStarting bool
+	// The limit of keyCount is minSegmentLimit plus extraKeyCount, which grows while replies take less than twice leastLatency.
+	extraKeyCount int
+	leastLatency  time.Duration
 }
 
-// segmentState is zero for a read that is not a segment.
-type segmentState uint8
+func (q *segmentQueue) hasSpace() bool { return q.keyCount < minSegmentLimit+q.extraKeyCount }
 
-const (
-	segmentWaiting segmentState = iota + 1
-	segmentPaced
-	segmentUnpaced
-)
+func (q *segmentQueue) observeReply(keyCount int, latency time.Duration) {
+	q.leastLatency = min(cmp.Or(q.leastLatency, latency), latency)
+	if latency >= 2*q.leastLatency {
+		q.extraKeyCount = max(q.extraKeyCount-keyCount, 0)
+	} else if len(q.waiting) > 0 {
+		q.extraKeyCount = min(q.extraKeyCount+keyCount, kv.MaxReadKeys)
+	}
+}
 
-// fetchSegments fills the cache with keys, and then steps e again.
+// segmentedFetch is the first fetch of a wide read. It fills the cache, and then calls handleFetch.
+type segmentedFetch struct {
+	read *entryRead
+	// remainingKeys are in no segment yet. They were missing when the queue had no other read, unless hasWaited.
+	remainingKeys [][]byte
+	hasWaited     bool
+	openCount     int
+	err           error
+}
+
 func (e *entryRead) fetchSegments(keys [][]byte) {
-	m, remainingCount := e.reader, (len(keys)+segmentKeys-1)/segmentKeys
-	finishSegment := func(*wire.ReadReply) {
-		remainingCount--
-		if remainingCount == 0 {
-			e.step()
+	m := e.reader
+	m.counters.MissedReads++
+	e.fetchCount++
+	e.request.StartFetch()
+	m.segments.waiting = append(m.segments.waiting, &segmentedFetch{read: e, remainingKeys: keys, hasWaited: !m.segments.hasSpace()})
+	m.startSegments()
+}
+
+// startSegments does not recurse when a segment fails at once.
+func (m *Reader) startSegments() {
+	q := &m.segments
+	if q.isStarting {
+		return
+	}
+	q.isStarting = true
+	for len(q.waiting) > 0 && q.hasSpace() {
+		next := q.waiting[0]
+		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		next.startSegment()
+	}
+	for _, f := range q.waiting {
+		f.hasWaited = true
+	}
+	q.isStarting = false
+}
+
+// startSegment takes a fetch that has left the queue, and returns it there unless this is its last segment.
+func (f *segmentedFetch) startSegment() {
+	e, m := f.read, f.read.reader
+	var keys [][]byte
+	if f.err != nil || e.request.IsFinished() {
+		f.remainingKeys = nil
+	} else {
+		count := min(len(f.remainingKeys), segmentKeyCount)
+		keys, f.remainingKeys = f.remainingKeys[:count], f.remainingKeys[count:]
+	}
+	if len(f.remainingKeys) > 0 {
+		m.segments.waiting = append(m.segments.waiting, f)
+	}
+	if f.hasWaited {
+		if missing := m.entries.lookup.FillReply(m.entries, m.head, keys); len(missing) < len(keys) {
+			keys = m.appendKeysToFetch(nil, keys, missing, m.entries.lookup.Reply.Items, false)
 		}
 	}
-	e.fetchCount++
-	for part := range slices.Chunk(keys, segmentKeys) {
-		segment := m.allocateRead()
-		segment.request, segment.keys, segment.done, segment.segment = e.request, part, finishSegment, segmentWaiting
-		m.segments.waiting = append(m.segments.waiting, segment)
-		m.waitForWindow(e.request, part[0], server.MaxNarrowReadKeys, func() { segment.startSegment(segmentPaced) })
+	f.openCount++
+	if len(keys) == 0 {
+		f.finishSegment(nil, nil)
+		return
 	}
-	m.segments.startUnpacedSegments()
+	// The count is released after it was added, even if the fetch fails at once.
+	sentCount, isFinished, startTime := 0, false, m.loop.TurnTime()
+	sentCount = m.entries.fetchKeys(e.request, keys, e.keys, max(e.request.MinVersion(), m.head.Version()), true, func(reply *wire.ReadReply, err error) {
+		isFinished = true
+		m.segments.keyCount -= sentCount
+		if err == nil && sentCount > wire.MaxNarrowReadKeys {
+			m.segments.observeReply(sentCount, m.loop.TurnTime()-startTime)
+		}
+		f.finishSegment(reply, err)
+		m.startSegments()
+	})
+	if !isFinished {
+		m.segments.keyCount += sentCount
+	}
 }
 
-func (q *segmentQueue) startUnpacedSegments() {
-	for len(q.waiting) > 0 && q.unpacedCount < maxUnpacedSegments {
-		oldest := q.waiting[0]
-		q.waiting[0], q.waiting = nil, q.waiting[1:]
-		oldest.startSegment(segmentUnpaced)
+// finishSegment passes on the last segment's reply, which answers the read if it has all keys.
+func (f *segmentedFetch) finishSegment(reply *wire.ReadReply, err error) {
+	if f.openCount--; f.err == nil {
+		f.err = err
 	}
-}
-
-func (e *entryRead) startSegment(state segmentState) {
-	if e.segment == segmentWaiting && !e.request.IsFinished() {
-		e.segment = state
-		e.step()
+	if f.openCount == 0 && len(f.remainingKeys) == 0 {
+		f.read.handleFetch(reply, f.err)
 	}
 }

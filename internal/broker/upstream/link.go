@@ -38,8 +38,8 @@ type QueryHandler func(messageType wire.Type, id uint64, body []byte, revision u
 
 type pendingCall struct {
 	// handle is nil for a probe of requestProgress.
-	handle   ReplyHandler
-	isCommit bool
+	handle               ReplyHandler
+	isCommit, isWideRead bool
 }
 
 // linkObserver receives the events of links other than replies.
@@ -94,6 +94,8 @@ type Link struct {
 	lastShortCallID uint64
 	progress        requestProgress
 	partialFrame    partialFrame
+	// wideReadCount is the number of calls with isWideRead.
+	wideReadCount int
 
 	// policy is that of the parent's last reported head.
 	policy     *kv.Policy
@@ -214,13 +216,19 @@ func (l *Link) StartCall(request wire.Request, handle ReplyHandler) error {
 
 func (l *Link) sendCall(request wire.Request, handle ReplyHandler) {
 	l.lastID++
-	l.calls[l.lastID] = pendingCall{isCommit: request.Type() == wire.TypeCommit, handle: handle}
+	call := pendingCall{isCommit: request.Type() == wire.TypeCommit, handle: handle}
+	if read, isRead := request.(*wire.Read); isRead && len(read.Keys) > wire.MaxNarrowReadKeys {
+		call.isWideRead = true
+		l.wideReadCount++
+	}
+	l.calls[l.lastID] = call
 	l.send(l.lastID, request)
 }
 
 // HandleFrame implements event.Handler.
 func (l *Link) HandleFrame(frame []byte) {
-	l.lastHeard, l.partialFrame = l.loop.TurnTime(), partialFrame{}
+	l.lastHeard = l.loop.TurnTime()
+	l.partialFrame.finishFrame(l.wideReadCount > 1, l.lastHeard)
 	messageType, id, body, err := wire.SplitFrame(frame)
 	if err == nil {
 		err = l.dispatch(messageType, id, body)
@@ -288,6 +296,12 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 		}
 		delete(l.calls, id)
 		l.progress.recordReply(id, l.lastID, len(body), l.lastHeard)
+		if pending.isWideRead {
+			l.wideReadCount--
+		}
+		if pending.isWideRead && cause == nil && l.revision >= wire.RevisionCapacity {
+			l.send(id, &wire.Receipt{})
+		}
 		if pending.handle == nil {
 			return nil
 		}

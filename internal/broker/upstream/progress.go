@@ -150,7 +150,7 @@ func (l *Link) HandlePartialFrame(byteCount, missingBytes int) {
 	if frame.progressBytes += byteCount; frame.progressBytes >= minProgressBytes {
 		frame.progressBytes, l.sampledAt = 0, l.lastHeard
 	}
-	if frame.recordPart(missingBytes, l.lastHeard); frame.measureAge(l.lastHeard) >= suspectSilence {
+	if frame.recordPart(byteCount, missingBytes, max(l.wideReadCount-1, 0), l.lastHeard); frame.measureAge(l.lastHeard) >= suspectSilence {
 		l.observer.handleSlowFrame(l)
 	}
 }

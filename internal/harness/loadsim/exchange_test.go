@@ -143,5 +143,6 @@ func measureExchange(b *testing.B, size exchangeSize, scale Scale) {
 		c.Run(time.Second)
 		b.ReportMetric(c.Handoffs().MeasureQuantile(0.5, startTime, endTime).Seconds()*1000, "handoff-p50-ms")
 		b.ReportMetric(c.Handoffs().MeasureQuantile(0.99, startTime, endTime).Seconds()*1000, "handoff-p99-ms")
+		b.ReportMetric(c.Reads().MeasureQuantile(0.99, startTime, endTime).Seconds()*1000, "other-read-p99-ms")
 	}
 }

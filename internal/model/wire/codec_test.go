@@ -33,6 +33,7 @@ func makeSamples() []Layout {
 		&PinReply{Root: head.Root},
 		&Reserve{Timeout: time.Second, User: 7, Prefixes: []string{"job/"}, Count: 300, MaxDelay: time.Second, IsLarge: true}, &ReserveReply{Count: 3, Delay: time.Microsecond, Interval: 1500},
 		&GrantUsers{Users: []uint32{7, 1001}},
+		&Receipt{},
 		&Unpin{Version: 9},
 		&Fetch{Timeout: time.Second, Version: 9, Locators: []Locator{{Hash{3}, key}}, ReadAheadBytes: 1},
 		&FetchReply{Nodes: [][]byte{key}},

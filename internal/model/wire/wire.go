@@ -75,6 +75,7 @@ const (
 	TypeUsageReport
 	TypeListWaits
 	TypeGrantUsers
+	TypeReceipt
 )
 
 // TypeRoster is the type of Roster.

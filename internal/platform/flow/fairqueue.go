@@ -3,6 +3,7 @@ package flow
 import (
 	"bytes"
 	"hash/fnv"
+	"iter"
 )
 
 // maxFairDepth bounds the directory levels that a FairQueue distinguishes, and so its memory for each item.
@@ -29,6 +30,7 @@ type queueClass[Item any] struct {
 	key classKey[Item]
 	// The children form a circular list through next, in which the successor of lastChild has the next turn.
 	next, lastChild *queueClass[Item]
+	childCount      int
 	items           []queuedItem[Item]
 	// owedTurns is the number of turns that the class skips for the cost of its last item.
 	owedTurns int
@@ -45,32 +47,66 @@ func (q *FairQueue[Item]) IsEmpty() bool { return q.root.lastChild == nil }
 
 // Push adds an item that takes cost turns. Its Pop takes time in proportion to that.
 func (q *FairQueue[Item]) Push(user uint32, key []byte, cost int, item Item) {
-	class := q.openChild(&q.root, uint64(user))
-	for range maxFairDepth {
-		name, rest, isDirectory := bytes.Cut(key, []byte("/"))
-		if !isDirectory {
-			break
-		}
-		hash := fnv.New64a() // The client imports this package, and links no hash from another module.
-		_, _ = hash.Write(name)
-		class, key = q.openChild(class, hash.Sum64()<<1|1), rest
+	class := &q.root
+	for id := range listClassIDs(user, key) {
+		class = q.openChild(class, id)
 	}
-	class = q.openChild(class, 0)
 	q.totalCost += cost
 	class.items = append(class.items, queuedItem[Item]{item, cost})
 }
 
-// openChild does not use the map for an only child, which most levels of a burst's keys have.
-func (q *FairQueue[Item]) openChild(parent *queueClass[Item], id uint64) *queueClass[Item] {
-	key, last := classKey[Item]{parent, id}, parent.lastChild
-	if last != nil && last.key == key {
-		return last
+// IsOvertaking reports whether an item that was pushed now would leave before half of the queued cost.
+func (q *FairQueue[Item]) IsOvertaking(user uint32, key []byte, cost int) bool {
+	// Each level divides the item's share of the turns.
+	class := &q.root
+	for id := range listClassIDs(user, key) {
+		child := q.findChild(class, id)
+		if child == nil {
+			return 2*cost*(class.childCount+1) <= q.totalCost
+		}
+		class, cost = child, min(cost*class.childCount, q.totalCost)
 	}
-	if last != nil && last.next != last {
-		if child := q.classes[key]; child != nil {
-			return child
+	return 2*cost*(len(class.items)+1) <= q.totalCost
+}
+
+// listClassIDs yields the classKey.id of each level of an item.
+func listClassIDs(user uint32, key []byte) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		isOpen := yield(uint64(user))
+		for depth := 0; isOpen && depth < maxFairDepth; depth++ {
+			name, rest, isDirectory := bytes.Cut(key, []byte("/"))
+			if !isDirectory {
+				break
+			}
+			hash := fnv.New64a() // The client imports this package, and links no hash from another module.
+			_, _ = hash.Write(name)
+			isOpen, key = yield(hash.Sum64()<<1|1), rest
+		}
+		if isOpen {
+			yield(0)
 		}
 	}
+}
+
+// findChild does not use the map for an only child, which most levels of a burst's keys have.
+func (q *FairQueue[Item]) findChild(parent *queueClass[Item], id uint64) *queueClass[Item] {
+	key, last := classKey[Item]{parent, id}, parent.lastChild
+	switch {
+	case last != nil && last.key == key:
+		return last
+	case parent.childCount > 1:
+		return q.classes[key]
+	default:
+		return nil
+	}
+}
+
+func (q *FairQueue[Item]) openChild(parent *queueClass[Item], id uint64) *queueClass[Item] {
+	if child := q.findChild(parent, id); child != nil {
+		return child
+	}
+	key, last := classKey[Item]{parent, id}, parent.lastChild
+	parent.childCount++
 	child := &queueClass[Item]{key: key}
 	child.next, parent.lastChild = child, child
 	if last != nil {
@@ -120,6 +156,7 @@ func (q *FairQueue[Item]) popBelow(class *queueClass[Item]) (popped queuedItem[I
 		delete(q.classes, child.key)
 	}
 	class.lastChild.next = child.next
+	class.childCount--
 	if class.lastChild == child {
 		class.lastChild = nil
 	}

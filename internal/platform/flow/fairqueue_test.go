@@ -42,6 +42,24 @@ func TestFairQueueSharesCostAmongUsersBeforeJobs(t *testing.T) {
 	}
 }
 
+func TestFairQueueReportsWhichItemsOvertakeABurst(t *testing.T) {
+	var queue FairQueue[int]
+	for rank := range 40 {
+		queue.Push(0, fmt.Appendf(nil, "jobs/large/%d/address", rank), 16, rank)
+		queue.Push(0, fmt.Appendf(nil, "jobs/flat/%d", rank), 16, rank)
+	}
+	for range 10 {
+		queue.Pop()
+	}
+	for key, expected := range map[string]bool{
+		"jobs/small/0/address": true, "top": true, "jobs/large/39/address": false, "jobs/large/99/address": false, "jobs/flat/99": false,
+	} {
+		if actual := queue.IsOvertaking(0, []byte(key), 16); actual != expected {
+			t.Errorf("IsOvertaking(%q) is %t, expected %t", key, actual, expected)
+		}
+	}
+}
+
 func BenchmarkFairQueueBurst(b *testing.B) {
 	keys := make([][]byte, 4096)
 	for rank := range keys {
