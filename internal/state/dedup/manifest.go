@@ -24,6 +24,8 @@ const (
 	// maxPartCount keeps the distances of Table.parts within a link.
 	maxPartCount     = 1 << (distanceBits - 1)
 	maxPartHeadCount = 1 << 20
+	// partGroupSlotCount keeps the retries of one broker from causing lookups for the parts of most others.
+	partGroupSlotCount = 4093
 )
 
 // Manifest lists the applied parts of a merged commit. The zero value has none.
@@ -45,7 +47,7 @@ func (t *Table) RecordManifest(manifest Manifest, user uint32, version, logIndex
 
 // IsPartDecided reports whether a retry of part, as an ordinary commit, has a record. recentIndex is the part's.
 func (t *Table) IsPartDecided(part *Attempt, recentIndex uint64) (isDecided bool) {
-	if recentIndex < t.lastPartIndex {
+	if recentIndex < max(t.importedIndex, t.lastPartIndexes[part.ID.GetGroup()%partGroupSlotCount]) {
 		_, isDecided = t.FindReply(part)
 	}
 	return isDecided

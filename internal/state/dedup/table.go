@@ -122,8 +122,10 @@ type Table struct {
 	// These are set for each entry from LevelCapacity on. The scaled limits apply to the records within RetentionTime of logTime.
 	logTime      time.Duration
 	scaledLimits Limits
-	// lastPartIndex is at least the log index of every record whose ID is a part's. It only spares lookups, so it may differ between members.
-	lastPartIndex uint64
+	// Every record whose ID is a part's has a log index of at most importedIndex, or of its group's element of lastPartIndexes.
+	// They only spare lookups, so they may differ between members.
+	importedIndex   uint64
+	lastPartIndexes [partGroupSlotCount]uint64
 
 	seed  maphash.Seed
 	index commitIndex
@@ -214,7 +216,7 @@ func (t *Table) RecordReply(attempt Attempt, reply wire.CommitReply, logIndex ui
 	t.appendRecord(&t.record, t.encoded)
 	t.active.lastIndex, t.active.lastTime = logIndex, t.logTime
 	if attempt.ID.IsPart() {
-		t.lastPartIndex = logIndex
+		t.lastPartIndexes[attempt.ID.GetGroup()%partGroupSlotCount] = logIndex
 	}
 }
 
