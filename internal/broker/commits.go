@@ -44,12 +44,13 @@ type commitTable struct {
 	loop     event.Loop
 	upstream *upstream.Upstream
 	// isTop is set if the cluster file makes a member the parent. The windows apply to
-	// a member's child: burstWindow to merged commits, and window to the other small ones.
-	isTop       bool
-	refusals    refusalCache
-	window      flow.Window
-	burstWindow flow.BurstWindow
-	hedgeGate   flow.HedgeGate
+	// a member's child: the burst windows to merged commits, and window to the other small ones.
+	isTop    bool
+	refusals refusalCache
+	window   flow.Window
+	// The leader may hold a large job's commits for many round trips, so small jobs have a window of their own.
+	smallJobWindow, largeJobWindow flow.BurstWindow
+	hedgeGate                      flow.HedgeGate
 	// commits holds the open calls by the hash of their bodies. The links' limits bound it.
 	commits map[xxh3.Uint128]*forwardedCommit
 	// hedgeableBytes is the total size of their copied bodies.
@@ -87,14 +88,17 @@ type forwardedCommit struct {
 // commitCost is zero for a commit that no window applies to. The leader paces large ones.
 type commitCost struct {
 	unitCount int
-	// mergedBytes is zero unless the commit is merged.
+	// These are zero unless the commit is merged.
 	mergedBytes int
+	burstWindow *flow.BurstWindow
 }
 
 func (t *commitTable) measureCost(body []byte) (cost commitCost) {
 	if parent := t.upstream.Parent(); (t.isTop || parent != nil && !parent.IsToRelay()) && len(body) <= wire.MaxSmallCommitBytes {
 		if cost.unitCount = 1 + len(body)/commitUnitBytes; wire.IsMergedBody(body) {
-			cost.mergedBytes = len(body)
+			if cost.mergedBytes, cost.burstWindow = len(body), &t.smallJobWindow; wire.IsLargeJobBody(body) {
+				cost.burstWindow = &t.largeJobWindow
+			}
 		}
 	}
 	return cost
@@ -106,14 +110,15 @@ func (t *commitTable) setPaused(isPaused bool) {
 		t.refusals = refusalCache{}
 	}
 	t.window.SetPaused(isPaused)
-	t.burstWindow.SetPaused(isPaused)
+	t.smallJobWindow.SetPaused(isPaused)
+	t.largeJobWindow.SetPaused(isPaused)
 }
 
 // PaceCommit implements server.BrokerBackend.
 func (t *commitTable) PaceCommit(r *server.Request, message *wire.Commit, forward func(*server.Request, *wire.Commit)) {
-	cost, isFull, queue := t.measureCost(message.Body), t.window.IsFull(), &t.window.Queue
+	cost, isFull := t.measureCost(message.Body), t.window.IsFull()
 	if cost.mergedBytes > 0 {
-		isFull, queue = t.burstWindow.IsFull(), &t.burstWindow.Queue
+		isFull = cost.burstWindow.IsFull()
 	}
 	switch {
 	case r.IsHedge() && (isFull || t.hedgeGate.IsLate(t.loop.TurnTime())):
@@ -121,11 +126,15 @@ func (t *commitTable) PaceCommit(r *server.Request, message *wire.Commit, forwar
 	case cost.unitCount > 0 && isFull:
 		message.Body = bytes.Clone(message.Body) // It aliases the connection's read buffer.
 		r.ChargeCommitBody()
-		user, key := wire.ScanCommit(message.Body)
 		t.pacedCount++
+		if cost.mergedBytes > 0 {
+			cost.burstWindow.Queue.Push(server.DescribeMergedCommit(message.Body), r.Postpone(func() { t.forwardUnlessRefused(r, message, forward) }))
+			return
+		}
+		user, key := wire.ScanCommit(message.Body)
 		lastSendTime := t.loop.TurnTime() + maxQueueTime
-		queue.Push(cmp.Or(r.GetRestrictedUser(), user), key, cost.unitCount, r.Postpone(func() {
-			if cost.mergedBytes == 0 && t.loop.TurnTime() > lastSendTime {
+		t.window.Queue.Push(cmp.Or(r.GetRestrictedUser(), user), key, cost.unitCount, r.Postpone(func() {
+			if t.loop.TurnTime() > lastSendTime {
 				r.Fail(errQueueTimeout)
 			} else {
 				t.forwardUnlessRefused(r, message, forward)
@@ -149,7 +158,7 @@ func (t *commitTable) forwardUnlessRefused(r *server.Request, message *wire.Comm
 func (t *commitTable) startAttempt(body []byte, done func(*wire.CommitReply, error)) commitAttempt {
 	attempt := commitAttempt{done: done, cost: t.measureCost(body), startTime: t.loop.TurnTime()}
 	if attempt.cost.mergedBytes > 0 {
-		t.burstWindow.StartRequest(attempt.cost.mergedBytes)
+		attempt.cost.burstWindow.StartRequest(attempt.cost.mergedBytes)
 	} else if attempt.cost.unitCount > 0 {
 		attempt.isSampled = t.hedgeGate.StartSample(attempt.startTime)
 		t.window.StartRequest(attempt.cost.unitCount)
@@ -180,7 +189,7 @@ func (t *commitTable) finishAttempt(attempt commitAttempt, reply *wire.CommitRep
 		results = reply.Results
 	}
 	result, isApplied := wire.UnpackMergedResult(results)
-	t.burstWindow.FinishRequest(attempt.cost.mergedBytes, result.WaitedBytes, isApplied)
+	attempt.cost.burstWindow.FinishRequest(attempt.cost.mergedBytes, result.WaitedBytes, isApplied)
 }
 
 // Commit implements server.Backend.

@@ -44,7 +44,7 @@ const (
 )
 
 const (
-	// minBurstBytes is the sum of all brokers' least windows of merged commits: about 8 ms of a member's work, or 15 ms of the leader's output at 200 MB/s.
+	// minBurstBytes is the sum of all brokers' least flow.BurstWindow: 4 ms of the leader's input at 200 MB/s.
 	minBurstBytes = 768 << 10
 	// Fewer senders than minBurstSenderCount reach that sum in a few round trips.
 	minBurstSenderCount = 8
@@ -67,7 +67,8 @@ func (b *Broker) configureWindows() {
 	commits.isTop = !isBelowRelay
 	commits.window.SetMinLimit(minLimit)
 	commits.window.Overload.MinBacklogCount = minLimit * max(b.config.MemberChildCount, 1)
-	commits.burstWindow.MinLimitBytes = cmp.Or(b.config.MinCommitWindow*minWindowUnitBytes, minBurstBytes/max(b.config.MemberChildCount, minBurstSenderCount))
+	minLimitBytes := cmp.Or(b.config.MinCommitWindow*minWindowUnitBytes, minBurstBytes/max(b.config.MemberChildCount, minBurstSenderCount))
+	commits.smallJobWindow.MinLimitBytes, commits.largeJobWindow.MinLimitBytes = minLimitBytes, minLimitBytes
 	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), minLimit*fetchRatio, isBelowRelay)
 }
 

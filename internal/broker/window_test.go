@@ -86,6 +86,7 @@ func TestMergedCommitsHaveTheirOwnWindow(t *testing.T) {
 	leaf.conn.Send(leaf.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
 	for index := range mergedCount {
 		body := wire.CommitBody{ID: wire.NewGroupID(1, uint64(index+1)), Txn: wire.NewMergedTxn("jobs/large/start", make([]byte, 28<<10))}
+		body.ID.MarkJobSize(1 << 30)
 		leaf.send(&wire.Commit{Timeout: time.Minute, Body: new(wire.Codec).Append(nil, &body)})
 	}
 	for expectedCount := 1; expectedCount < mergedCount; expectedCount++ {
@@ -99,6 +100,11 @@ func TestMergedCommitsHaveTheirOwnWindow(t *testing.T) {
 	leaf.send(other)
 	if w.Run(windowTestDelay); !slices.Contains(member.commitBodies, string(other.Body)) {
 		t.Error("the other job's commit waited behind a merged commit")
+	}
+	small := new(wire.Codec).Append(nil, &wire.CommitBody{ID: wire.NewGroupID(2, 1), Txn: wire.NewMergedTxn("jobs/small/start", nil)})
+	leaf.send(&wire.Commit{Timeout: time.Minute, Body: small})
+	if w.Run(windowTestDelay); !slices.Contains(member.commitBodies, string(small)) {
+		t.Error("the small job's merged commit waited behind that of the large job")
 	}
 }
 

@@ -14,6 +14,12 @@ type sharedAdmissionQueue struct {
 	flow.AdmissionQueue
 }
 
+// DescribeMergedCommit takes an encoded merged commit. The result does not alias it.
+func DescribeMergedCommit(body []byte) flow.MergedCommit {
+	user, barrier, firstKey := wire.ScanMergedCommit(body)
+	return flow.MergedCommit{User: user, Barrier: barrier, FirstKey: firstKey, ByteCount: len(body)}
+}
+
 // forwardMergedCommit is committer.forward for a merged commit at a member.
 func (c *committer) forwardMergedCommit(r *Request, message *wire.Commit) {
 	loop, queue := r.table.loop, c.admissions
@@ -29,9 +35,7 @@ func (c *committer) forwardMergedCommit(r *Request, message *wire.Commit) {
 	r.ChargeCommitBody()
 	r.enterStage(stageQueue)
 	r.retain()
-	commit := flow.MergedCommit{ByteCount: len(message.Body)}
-	commit.User, commit.Barrier, commit.FirstKey = wire.ScanMergedCommit(message.Body)
-	queue.Push(commit, func(admission flow.Admission) {
+	queue.Push(DescribeMergedCommit(message.Body), func(admission flow.Admission) {
 		loop.Post(func() {
 			c.proposeMergedCommit(r, message, admission)
 			r.Release()

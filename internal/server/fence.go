@@ -173,6 +173,7 @@ func (t *fenceTable) sendParts(group *fenceGroup) {
 		ID: wire.NewGroupID(wire.ComputeMergeGroup(t.mergerID, group.key.name), t.lastSequence), RecentIndex: t.requests.head.logIndex,
 		Txn: wire.NewMergedTxn(group.key.name, group.parts), User: group.key.user,
 	}
+	body.ID.MarkJobSize(len(group.parts) / len(sent) * int(sent[0].size))
 	message := &wire.Commit{Timeout: wire.MaxFenceTimeout, Body: t.codec.Append(make([]byte, 0, len(group.parts)+len(group.key.name)+64), &body)}
 	group.parts, group.unsent = group.parts[:0], nil
 	group.openCount++

@@ -31,6 +31,9 @@ const (
 	operationMerged kv.OperationKind = 31
 	// partFlag marks the CommitID.Sequence of a commit that may be a part.
 	partFlag = 1 << 63
+	// largeJobFlag marks the CommitID.Sequence of a merged commit whose barrier has about minLargeJobBytes of parts, or more.
+	largeJobFlag     = 1 << 62
+	minLargeJobBytes = 1 << 20
 )
 
 // ComputeMergeGroup returns the group of the parts that the broker with mergerID receives for a barrier. It is FNV-1a with that offset basis.
@@ -46,6 +49,20 @@ func NewGroupID(group, sequence uint64) CommitID {
 	id := CommitID{Sequence: sequence}
 	binary.LittleEndian.PutUint64(id.Client[:], group)
 	return id
+}
+
+// MarkJobSize takes an estimate of the bytes of all parts of the merged commit's round, on all brokers.
+func (id *CommitID) MarkJobSize(byteCount int) {
+	if byteCount >= minLargeJobBytes {
+		id.Sequence |= largeJobFlag
+	}
+}
+
+// IsLargeJobBody reports whether an encoded merged commit got a large size from MarkJobSize.
+func IsLargeJobBody(body []byte) bool {
+	var head CommitBody
+	head.codeHead(&Codec{buffer: body, isDecoding: true})
+	return head.ID.Sequence&largeJobFlag != 0
 }
 
 // NewPartID turns a client's own ID into that of a part of group.

@@ -76,7 +76,7 @@ func runBurst(path burstPath, commitCount int) *burstLeader {
 	for rank := range commitCount {
 		window := &windows[rank%len(windows)]
 		if window.MinLimitBytes = 1; window.IsFull() {
-			window.Queue.Push(0, nil, 1, func() { l.sendCommit(window, rank) })
+			window.Queue.Push(MergedCommit{}, func() { l.sendCommit(window, rank) })
 		} else {
 			l.sendCommit(window, rank)
 		}

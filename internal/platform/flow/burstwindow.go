@@ -1,5 +1,7 @@
 package flow
 
+import "math"
+
 // targetWaitedBytes keeps the leader's AdmissionQueue long enough to sort, and to cover the stalls of brokers.
 const targetWaitedBytes = maxOvertakingBytes / 2
 
@@ -9,7 +11,7 @@ const targetWaitedBytes = maxOvertakingBytes / 2
 //
 // Invariant: outside resumeRequests, Queue is empty unless the window is full.
 type BurstWindow struct {
-	Queue FairQueue[func()]
+	Queue MergedQueue[func()]
 	// MinLimitBytes is also the limit of an idle window.
 	MinLimitBytes int
 
@@ -53,7 +55,8 @@ func (w *BurstWindow) resumeRequests() {
 	}
 	w.isResuming = true
 	for !w.Queue.IsEmpty() && !w.IsFull() {
-		w.Queue.Pop()()
+		resume, _, _ := w.Queue.Pop(math.MaxInt64) // A round needs all of its commits, so none gains by its age.
+		resume()
 	}
 	w.isResuming = false
 }
