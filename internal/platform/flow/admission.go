@@ -2,13 +2,16 @@ package flow
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
-// maxOvertakingBytes bounds the commits that are admitted while an older one of their barrier waits. That one holds
-// its broker's BurstWindow, for which the broker's other large jobs wait.
-const maxOvertakingBytes = 6 << 20
+const (
+	// defaultMinAdmittedBytes are about 3 ms of a member's work, or 5 ms of the leader's output at 200 MB/s.
+	defaultMinAdmittedBytes = 256 << 10
+	// maxOvertakingBytes bounds the commits that are admitted while an older one of their barrier waits. That one holds
+	// its broker's BurstWindow, for which the broker's other large jobs wait.
+	maxOvertakingBytes = 6 << 20
+)
 
 // Admission is a commit that an AdmissionQueue has admitted.
 type Admission struct {
@@ -67,55 +70,4 @@ func (q *AdmissionQueue) Finish(finished Admission, isBuilt bool, now time.Durat
 	if q.inFlightBytes == 0 {
 		q.limit = admissionLimit{} // The next burst may cost more for each byte.
 	}
-}
-
-const (
-	// defaultMinAdmittedBytes are about 3 ms of a member's work, or 5 ms of the leader's output at 200 MB/s.
-	defaultMinAdmittedBytes = 256 << 10
-	// burstQueueTime is the work that merged commits may queue at the members. Every handoff waits for about that long.
-	burstQueueTime = 10 * time.Millisecond
-	// rateRoundCount round trips outlast most periods in which a host is slow.
-	rateRoundCount = 8
-	// The limit doubles in each round trip, however long that is, until the rate has not grown in maxFlatRoundCount of them.
-	maxFlatRoundCount = 3
-)
-
-// admissionLimit is the bytes that the members finish, at their best recent rate, in their latency without a queue plus
-// burstQueueTime. A stall delays commits whatever the limit is, so it lowers the limit only if it recurs in every round trip.
-type admissionLimit struct {
-	extraBytes int // above the least limit
-	// baseLatency is the least mean latency of a round trip since the last one at the least limit.
-	baseLatency time.Duration
-	rates       [rateRoundCount]float64 // in bytes for each nanosecond
-	roundCount  int
-	// growthRate is the last rate that was a quarter above the previous one. flatRoundCount round trips have followed it.
-	growthRate     float64
-	flatRoundCount int
-	// The current round trip ends with the first commit from endOffset on. The sums are over its commits.
-	endOffset                     int64
-	commitCount, inFlightBytesSum int
-	latencySum                    time.Duration
-}
-
-func (w *admissionLimit) observeCommit(finished Admission, admittedBytes int64, minLimitBytes int, now time.Duration) {
-	w.commitCount++
-	w.inFlightBytesSum += finished.inFlightBytes
-	w.latencySum += max(now-finished.startTime, 1)
-	if finished.offset < w.endOffset {
-		return
-	}
-	if latency := w.latencySum / time.Duration(w.commitCount); w.extraBytes == 0 || latency < w.baseLatency {
-		w.baseLatency = latency
-	}
-	rate, queueTime := float64(w.inFlightBytesSum)/float64(w.latencySum), burstQueueTime // By Little's law.
-	w.rates[w.roundCount%rateRoundCount] = rate
-	if w.flatRoundCount++; rate > w.growthRate*5/4 {
-		w.growthRate, w.flatRoundCount = rate, 0
-	}
-	if w.flatRoundCount < maxFlatRoundCount {
-		queueTime = max(queueTime, w.baseLatency)
-	}
-	limitBytes := min(slices.Max(w.rates[:])*float64(w.baseLatency+queueTime), float64(2*(minLimitBytes+w.extraBytes)))
-	w.extraBytes = max(int(limitBytes)-minLimitBytes, 0)
-	w.roundCount, w.endOffset, w.commitCount, w.inFlightBytesSum, w.latencySum = w.roundCount+1, admittedBytes, 0, 0, 0
 }

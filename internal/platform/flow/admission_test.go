@@ -22,6 +22,8 @@ type burstPath struct {
 	roundTrip, jitter, replicationTime time.Duration
 	// The members stall for stallTime in every 100 ms.
 	stallTime time.Duration
+	// Replication takes up to replicationJitter more, which changes every 30 ms.
+	replicationJitter time.Duration
 }
 
 // burstLeader executes the merged commits that its queue admits.
@@ -51,8 +53,10 @@ func (l *burstLeader) sendCommit(window *BurstWindow, rank int) {
 	execute := func(admission Admission) {
 		const stallInterval = 100 * time.Millisecond
 		l.waitingCount--
-		l.backlogs = append(l.backlogs, max(l.busyEndTime-l.now-l.replicationTime, 0))
-		l.busyEndTime = max(l.busyEndTime, l.now+l.replicationTime)
+		jitter := rand.New(rand.NewPCG(uint64(l.now/(30*time.Millisecond)), 1)).Int64N(int64(l.replicationJitter) + 1)
+		commitTime := l.now + l.replicationTime + time.Duration(jitter)
+		l.backlogs = append(l.backlogs, max(l.busyEndTime-commitTime, 0))
+		l.busyEndTime = max(l.busyEndTime, commitTime)
 		l.busyEndTime += max(l.stallTime-l.busyEndTime%stallInterval, 0) + mergedCommitDuration
 		l.schedule(l.busyEndTime-l.now, func() {
 			l.queue.Finish(admission, true, l.now)
@@ -110,6 +114,18 @@ func TestAdmissionBoundsBothQueuesNearFullThroughput(t *testing.T) {
 		}
 		if waitingBytes := l.maxWaitCount * mergedCommitBytes; waitingBytes > 2*maxOvertakingBytes {
 			t.Errorf("%s: %d bytes waited at the leader, expected at most %d", name, waitingBytes, 2*maxOvertakingBytes)
+		}
+	}
+}
+
+func TestAdmissionLimitGrowsUnderLastingJitter(t *testing.T) {
+	const commitCount = 5500
+	for jitter, minBusyPercent := range map[time.Duration]time.Duration{20 * time.Millisecond: 80, 60 * time.Millisecond: 50, 100 * time.Millisecond: 33} {
+		l := runBurst(burstPath{senderCount: 110, roundTrip: 2 * time.Millisecond, replicationTime: 2 * time.Millisecond, replicationJitter: jitter}, commitCount)
+		slices.Sort(l.backlogs)
+		backlog, maxBacklog, maxDuration := l.backlogs[commitCount/2], 2*burstQueueTime, commitCount*mergedCommitDuration*100/minBusyPercent
+		if l.now > maxDuration || backlog > maxBacklog {
+			t.Errorf("with a jitter of %v the burst took %v with a median backlog of %v, expected at most %v and %v", jitter, l.now, backlog, maxDuration, maxBacklog)
 		}
 	}
 }
