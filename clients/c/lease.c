@@ -184,7 +184,7 @@ rootcast_status rootcast_check_lease(rootcast_lease *lease) {
   pthread_mutex_lock(&state_mutex);
   update_status(lease, lease->session->client->is_closed ? set_error(ROOTCAST_CLOSED, "the client was closed") : ROOTCAST_OK);
   rootcast_status status = lease->status;
-  strcpy(last_error.message, lease->message);
+  if (status != ROOTCAST_OK) strcpy(last_error.message, lease->message);
   pthread_mutex_unlock(&state_mutex);
   return status;
 }

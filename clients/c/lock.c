@@ -116,11 +116,11 @@ rootcast_status rootcast_lock(rootcast_session *session, rootcast_bytes name, ro
   contender.cancelable_time = read_clock() + MIN_COMMIT_TIMEOUT_MS * MILLISECOND;
   rootcast_result created;
   rootcast_status status = rootcast_commit_with_keys(session, txn, &committing, NULL, NULL, &created);
-  if (status == ROOTCAST_OUTCOME_UNKNOWN) {
-    abandon_lease(lease);
-    return rootcast_check_lease(lease);
+  if (status != ROOTCAST_OK) {
+    if (status == ROOTCAST_OUTCOME_UNKNOWN) abandon_lease(lease);
+    RETURN_IF_ERROR(rootcast_check_lease(lease)); // its end cancels the commit
+    return status;
   }
-  RETURN_IF_ERROR(status);
   contender.key = created.entries[0].key;
   status = wait_for_turn(&contender);
   if (status == ROOTCAST_OK) {

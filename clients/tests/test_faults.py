@@ -55,6 +55,16 @@ def test_errors_without_broker(slow_cluster: Cluster, key: str) -> None:
     assert session.get(key, LATEST).value == b"0"
 
 
+def test_lock_reports_lease_that_ends_before_its_commit(slow_cluster: Cluster, key: str) -> None:
+    session = slow_cluster.new_session(0)
+    lease = session.grant_lease(2)
+    with slow_cluster.kill_broker(0):
+        with pytest.raises(rootcast.LeaseUnconfirmedError):
+            session.lock(key, lease)
+        with pytest.raises(rootcast.UnavailableError, match=slow_cluster.endpoints[0]):
+            session.lock(key, slow_cluster.new_session(1).grant_lease(60), timeout=0.1)
+
+
 def test_paused_broker(slow_cluster: Cluster, key: str) -> None:
     session, fallback_session = slow_cluster.new_session(0), slow_cluster.new_session(0, 1)
     owner = slow_cluster.new_session(0)
