@@ -13,6 +13,9 @@
 
 enum { ARGUMENT_COUNT = 8, MAX_OPEN_DIRECTORIES = 16, ENCODER_BUFFER_BYTES = 50 };
 
+/* From here on, one discovery saves Open MPI more than it costs MPICH. See journal/pmix.md. */
+enum { MIN_TOPOLOGY_SHARING_RANKS = 8 };
+
 /* The command line after the protocol version, in this order. */
 struct job {
   const char *namespace, *directory, *host_name;
@@ -39,10 +42,13 @@ static pmix_data_array_t convert_list(void *list) {
 static void start_server(const struct job *job) {
   /* A client fails if the server offers a security module that the client was built without, such as munge. */
   setenv("PMIX_MCA_psec", "native", 0);
-  /* The library discovers the machine's processors and devices, which delays every job. No client gets that topology. */
-  setenv("HWLOC_SYNTHETIC", "pu:1", 0);
+  /* The library discovers the machine's topology, which delays every job. Unless it is shared, nothing uses that, and each
+     Open MPI rank repeats the discovery. It is shared as XML only, because a mapping in memory depends on hwloc's release. */
+  bool shares_topology = job->rank_count >= MIN_TOPOLOGY_SHARING_RANKS;
+  if (!shares_topology) setenv("HWLOC_SYNTHETIC", "pu:1", 0);
+  setenv("PMIX_MCA_pmix_hwloc_hole_kind", "none", 0);
   void *list = PMIx_Info_list_start();
-  add_info(list, PMIX_SERVER_SHARE_TOPOLOGY, &(bool){false}, PMIX_BOOL);
+  add_info(list, PMIX_SERVER_SHARE_TOPOLOGY, &shares_topology, PMIX_BOOL);
   add_info(list, PMIX_SERVER_TMPDIR, job->directory, PMIX_STRING);
   add_info(list, PMIX_SYSTEM_TMPDIR, job->directory, PMIX_STRING);
   add_info(list, PMIX_HOSTNAME, job->host_name, PMIX_STRING);

@@ -74,6 +74,9 @@ func requireOpenMPIResults(launchers []*program, expectedStatus int) {
 
 func checkOpenMPICommunication(f *fixture, binary string) {
 	requireOpenMPIResults(f.startOpenMPIJob("communication/1/", binary), 0)
+	// The helper shares the machine's topology with this many ranks.
+	f.startLaunchers(1, "communication/2/", slices.Concat([]string{"-n", "8", "--ranks-per-node", "8"}, openMPIEnvironment, []string{binary})...)[0].
+		requireExit(0, "rank=7 size=8 first_rank=0\n", "rank 7 finalized")
 	f.requireNoKeys("communication/")
 }
 
