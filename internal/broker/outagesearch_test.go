@@ -87,3 +87,21 @@ func TestLeafOfALargeClusterRarelyDialsMembersInAnOutage(t *testing.T) {
 	f.setQuorumAge(0)
 	f.expectMoveToMember(25 * time.Second)
 }
+
+func TestLeafOfALargeClusterRarelyDialsRelaysWhileMembersAreDown(t *testing.T) {
+	f := newLargeClusterFixture(t)
+	for _, member := range f.members {
+		member.process.Kill(false)
+	}
+	packetCount, drawLatency := 0, f.NetworkLatency
+	f.NetworkLatency = func(from, to string) time.Duration {
+		if from == "leaf" && to == "second" {
+			packetCount++
+		}
+		return drawLatency(from, to)
+	}
+	// A dial takes a few packets.
+	if f.Run(time.Minute); packetCount > 30 {
+		t.Errorf("the leaf sent %d packets to another relay in a minute, expected those of about 5 dials", packetCount)
+	}
+}

@@ -122,6 +122,7 @@ func (u *Upstream) dialNextParent(health linkHealth) (updateDelay time.Duration)
 	u.reportUnreachableStore()
 	if u.dialCount%parentCount == 0 {
 		u.nextDialTime = u.loop.Now() + u.addJitter(time.Duration(u.getPass())*passBackoff*time.Duration(1+absent-health))
+		u.pauseSearch()
 	}
 	// When every follower lags, the leader can least afford their reads. A silent parent may share the leader's fault.
 	if isSkipped || isLeader && (health == lagging || isFirstPass) {
@@ -269,7 +270,9 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 	case l.store != 0 && storeErr != nil:
 		u.refuseStore(l, storeErr)
 	case !u.isBetterParent(l, welcome):
-		u.pauseSearch(l)
+		if !l.IsToRelay() {
+			u.pauseSearch()
+		}
 		l.close(errReplaced)
 	case u.isUnordered(welcome) && l.confirmedStore != l.store:
 		u.confirmStore(l)

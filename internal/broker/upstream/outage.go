@@ -2,8 +2,8 @@ package upstream
 
 import "time"
 
-// memberDialInterval separates the handshakes of all leaves together with the members, while those have no majority.
-const memberDialInterval = time.Millisecond
+// searchInterval separates the searches of all leaves together, while their parents have no majority.
+const searchInterval = time.Millisecond
 
 // outageSearch paces the dials of a broker below a relay, while its parent has no majority. Usually no member has one either, and the
 // relays find the first that does. The broker's own dials matter only if its relays are cut off. See journal/parent-choice.md.
@@ -14,11 +14,11 @@ type outageSearch struct {
 	relayDeadline time.Duration
 }
 
-// pauseSearch takes a candidate that is no better than the parent. After a member's answer, the broker waits for all other leaves' turns.
-func (u *Upstream) pauseSearch(candidate *Link) {
+// pauseSearch follows each pass, and each answer of a member that is no better than the parent. The broker waits for all other leaves' turns.
+func (u *Upstream) pauseSearch() {
 	now, leafCount := u.loop.Now(), u.config.MemberChildCount*u.config.SiblingCount
-	if leafCount > 0 && u.parent.getHealth() == withoutQuorum && !candidate.IsToRelay() && now >= u.outage.resumeTime {
-		u.outage.resumeTime = now + u.addJitter(time.Duration(leafCount)*memberDialInterval)
+	if leafCount > 0 && u.parent.getHealth() == withoutQuorum && now >= u.outage.resumeTime {
+		u.outage.resumeTime = now + u.addJitter(time.Duration(leafCount)*searchInterval)
 	}
 }
 
