@@ -20,6 +20,8 @@ const (
 	suspectRoundInterval = 20 * time.Millisecond
 	// A relay needs no further rounds to leave a follower that has lost them and sent nothing for stallTimeout.
 	stallTimeout = 150 * time.Millisecond
+	// The children of a slow follower leave at random times between these. Few gains are decisive before minMoveDelay.
+	minMoveDelay, maxMoveDelay = 400 * time.Millisecond, 2200 * time.Millisecond
 	// lateLinkLatency is the least timeout of a probe to the parent relay, which refuses it if its own parent link has that latency.
 	lateLinkLatency = 500 * time.Millisecond
 	// A linkComparison lasts minLinkComparison plus its threshold, so that each relay measures its link more than once.
@@ -70,8 +72,8 @@ type standbySet struct {
 	requestCount int // since the start of round
 	// hasRecentLoss is set while the parent has lost a recent round. The next then follows after minRoundInterval.
 	hasRecentLoss bool
-	// suspectTime is the start of the first of the current consecutive rounds, or zero.
-	suspectTime time.Duration
+	// suspectTime is the start of the first of the current consecutive rounds, or zero. No move starts within moveDelay of it.
+	suspectTime, moveDelay time.Duration
 	// timer ends round, and startTimer is set while isRoundScheduled.
 	timer, startTimer event.Timer
 	isRoundScheduled  bool
@@ -200,6 +202,9 @@ func (s *standbySet) finishRound() {
 		return
 	}
 	comparison := s.comparison
+	if s.suspectTime == 0 {
+		s.moveDelay = s.drawMoveDelay()
+	}
 	s.isRoundOpen, s.hasRecentLoss, s.suspectTime, s.comparison = false, false, 0, linkComparison{}
 	if parent == nil || s.frameGuard.protectsFrame(&parent.partialFrame, now) {
 		return
@@ -219,18 +224,33 @@ func (s *standbySet) finishRound() {
 		}
 		s.hasRecentLoss = s.hasRecentLoss || current.score.HasRecentLoss(candidate.score)
 		candidate.jitter.AddLatency(candidate.latency)
-		candidate.gain.AddChildRound(cmp.Or(current.latency, duration)-candidate.jitter.ComputeExcessNoise(), cmp.Or(candidate.latency, duration))
+		addRound := candidate.gain.AddChildRound
+		if !parent.IsToRelay() && candidate.jitter.IsHigh() {
+			// This follower may lack the capacity for all siblings, and its jitter exceeds what the last ones would gain.
+			addRound = candidate.gain.AddRound
+		}
+		addRound(cmp.Or(current.latency, duration)-candidate.jitter.ComputeExcessNoise(), cmp.Or(candidate.latency, duration))
 		bestGain = max(bestGain, candidate.gain)
 	}
 	switch {
 	case bestGain == 0:
-	case isStalled || bestGain.IsDecisive():
+	case isStalled || bestGain.IsDecisive() && now >= suspectTime+s.moveDelay:
 		s.moveTo(s.selectFasterParent(bestGain / 2))
 		s.clearGains()
 	default:
 		s.suspectTime = suspectTime
 		s.startRound()
 	}
+}
+
+// drawMoveDelay lets the later children of a follower see the effect of the first moves. All would otherwise
+// leave together and overload the few other followers, whose children would do the same. A relay's leaves spread over all relays.
+func (s *standbySet) drawMoveDelay() time.Duration {
+	count := s.config.MemberChildCount
+	if s.config.Parents[0].IsRelay || count < 2 {
+		return 0
+	}
+	return minMoveDelay + (maxMoveDelay-minMoveDelay)*time.Duration(s.config.Random.IntN(count))/time.Duration(count)
 }
 
 // selectFasterParent returns the index of an alternative with more than minGain, of which there must be one. It takes

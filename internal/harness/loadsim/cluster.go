@@ -51,6 +51,8 @@ type Scale struct {
 	HasJobCommits bool
 	// A cache has 1 MiB if its size is zero.
 	RelayCacheBytes, LeafCacheBytes int
+	// MinCommitWindow is that of broker.Config, for a load that is too small to fill the default windows.
+	MinCommitWindow int
 }
 
 var (
@@ -203,7 +205,7 @@ func (c *Cluster) startBrokers(topology *config.Cluster) {
 		if listed.IsRelay {
 			cacheBytes = c.scale.RelayCacheBytes
 		}
-		options := node.BrokerOptions{Broker: broker.Config{Random: c.newRandom(), CacheBytes: cmp.Or(cacheBytes, 1<<20), FilterAnnouncements: true}}
+		options := node.BrokerOptions{Broker: broker.Config{Random: c.newRandom(), CacheBytes: cmp.Or(cacheBytes, 1<<20), FilterAnnouncements: true, MinCommitWindow: c.scale.MinCommitWindow}}
 		brokerConfig := options.BuildBrokerConfig(topology, listed)
 		brokerConfig.Server.Logger, brokerConfig.OnReady = c.logger.With("node", n.Name), nil
 		for index, parent := range brokerConfig.Parents {

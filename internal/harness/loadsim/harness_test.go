@@ -42,15 +42,19 @@ type run struct {
 type latencies struct{ handoffP50, handoffP99, readP99 time.Duration }
 
 func startRun(t *testing.T, seed uint64) *run {
-	if testing.Short() {
-		t.Skip("-short omits the load simulation")
-	}
-	t.Parallel()
 	scale := Small
 	if *isPeak {
 		scale = Peak
 	}
 	scale.MemberCount, scale.HasJobCommits = *memberCount, *hasJobCommits
+	return startScaledRun(t, seed, scale)
+}
+
+func startScaledRun(t *testing.T, seed uint64, scale Scale) *run {
+	if testing.Short() {
+		t.Skip("-short omits the load simulation")
+	}
+	t.Parallel()
 	r := &run{t: t, Cluster: Start(seed, scale, func(w *simulated.World) *slog.Logger {
 		if !*hasLog {
 			return slog.New(slog.DiscardHandler)

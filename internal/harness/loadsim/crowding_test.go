@@ -1,0 +1,60 @@
+//go:build !race
+
+package loadsim
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/client/retry"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// startAddressReads makes the leaves read the peers of random ranks, which no cache holds.
+func (r *run) startAddressReads(readsPerSecond float64) {
+	const rankCount = 20_000
+	version := r.publishAddresses(rankCount)
+	r.load.repeatCalls(readsPerSecond, func() {
+		keys, finish := make([][]byte, peersPerRank), r.load.reads.startCall(r.Now())
+		for index := range keys {
+			keys[index] = formatAddressKey(r.Random.IntN(rankCount))
+		}
+		request := &wire.Read{Timeout: retry.FirstAttemptTimeout, Freshness: wire.Freshness{Version: version}, Keys: keys}
+		r.load.drawClient().call(request, new(wire.ReadReply), func() { finish(r.Now()) })
+	})
+}
+
+// limitFollowerOutput gives each follower a link for factor times the followers' mean output.
+func (r *run) limitFollowerOutput(factor float64) {
+	followers, sentBytes := r.ListFollowers(), 0
+	for _, n := range followers {
+		sentBytes -= n.Machine.SentBytes
+	}
+	r.Run(time.Second)
+	for _, n := range followers {
+		sentBytes += n.Machine.SentBytes
+	}
+	for _, n := range followers {
+		n.Machine.BytesPerSecond = factor * float64(sentBytes) / float64(len(followers))
+	}
+}
+
+// The other followers have little spare capacity. Relays that leave together overload one, whose relays then do the same.
+func TestRelaysSettleAfterASlowdownOfABusyFollower(t *testing.T) {
+	const duration, maxMedianLatency = 15 * time.Second, 100 * time.Millisecond
+	r := startScaledRun(t, *firstSeed, Scale{
+		MemberCount: 5, RelayCount: 32, LeavesPerRelay: 1, CommitsPerSecond: 400, ReadsPerSecond: 100,
+		MinCommitWindow: 4, RelayCacheBytes: 64 << 10, LeafCacheBytes: 64 << 10,
+	})
+	r.startAddressReads(1500)
+	r.Run(time.Second)
+	r.limitFollowerOutput(1.5)
+	r.StartStealTime()
+	r.Schedule(2*time.Second, Slowdowns["delay"](r.Cluster, r.ListFollowers()[0]))
+	r.Run(reactionTime)
+	previousCount := r.SumCounters().ParentConnections
+	measured := r.measurePeriod("busy", duration)
+	if moveCount := r.SumCounters().ParentConnections - previousCount; measured.handoffP50 > maxMedianLatency || moveCount > 2*len(r.Relays) {
+		t.Errorf("handoff p50 is %v after %d moves, expected at most %v and %d", measured.handoffP50, moveCount, maxMedianLatency, 2*len(r.Relays))
+	}
+}
