@@ -201,10 +201,7 @@ func (s *standbySet) finishRound() {
 		s.timer.Reset(s.addJitter(suspectRoundInterval))
 		return
 	}
-	comparison := s.comparison
-	if s.suspectTime == 0 {
-		s.moveDelay = s.drawMoveDelay()
-	}
+	comparison, isFirstRound := s.comparison, s.suspectTime == 0
 	s.isRoundOpen, s.hasRecentLoss, s.suspectTime, s.comparison = false, false, 0, linkComparison{}
 	if parent == nil || s.frameGuard.protectsFrame(&parent.partialFrame, now) {
 		return
@@ -231,6 +228,9 @@ func (s *standbySet) finishRound() {
 		}
 		addRound(cmp.Or(current.latency, duration)-candidate.jitter.ComputeExcessNoise(), cmp.Or(candidate.latency, duration))
 		bestGain = max(bestGain, candidate.gain)
+	}
+	if isFirstRound && bestGain > 0 {
+		s.moveDelay = s.drawMoveDelay()
 	}
 	switch {
 	case bestGain == 0:
