@@ -48,18 +48,7 @@ func (c *committer) proposeMergedCommit(r *Request, message *wire.Commit, admiss
 	finishAdmission := func(isBuilt bool) {
 		c.admissions.mutex.Lock()
 		defer c.admissions.mutex.Unlock()
-		if c.admissionTimer == nil {
-			c.admissionTimer = loop.NewTimer(func() {
-				c.admissions.mutex.Lock()
-				defer c.admissions.mutex.Unlock()
-				if delay := c.admissions.Resume(loop.Now()); delay > 0 {
-					c.admissionTimer.Reset(delay)
-				}
-			})
-		}
-		if delay := c.admissions.Finish(admission, isBuilt, loop.Now()); delay > 0 {
-			c.admissionTimer.Reset(delay)
-		}
+		c.admissions.Finish(admission, isBuilt, loop.Now())
 	}
 	if r.isFinished {
 		finishAdmission(false)

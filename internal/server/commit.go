@@ -5,7 +5,6 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
-	"holloway.example/rootcast/internal/platform/event"
 )
 
 // committer validates and authorizes commits at the first server, and passes them to the backend.
@@ -15,8 +14,7 @@ type committer struct {
 	broker BrokerBackend // nil on a member
 	rates  *rateTable
 	// admissions is used only on a member.
-	admissions     *sharedAdmissionQueue
-	admissionTimer event.Timer
+	admissions *sharedAdmissionQueue
 	// commit is Backend.Commit. forward calls it, and answers the request.
 	commit  func(*wire.Commit, func(*wire.CommitReply, error)) func()
 	forward func(*Request, *wire.Commit)

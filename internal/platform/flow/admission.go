@@ -11,7 +11,6 @@ const (
 	// maxOvertakingBytes bounds the commits that are admitted while an older one of their barrier waits. That one holds
 	// its broker's BurstWindow, for which the broker's other large jobs wait.
 	maxOvertakingBytes = 6 << 20
-	pacingQuantum      = time.Millisecond
 )
 
 // Admission is a commit that an AdmissionQueue has admitted.
@@ -33,19 +32,14 @@ type AdmissionQueue struct {
 	// MinLimitBytes is also the limit of an idle queue. Zero selects the default.
 	MinLimitBytes int
 
-	waiting           MergedQueue[func(Admission)]
-	admittedBytes     int64
-	inFlightBytes     int
-	nextAdmissionTime time.Duration
-	limit             admissionLimit
+	waiting       MergedQueue[func(Admission)]
+	admittedBytes int64
+	inFlightBytes int
+	limit         admissionLimit
 }
 
 // IsFull reports whether a new commit must be passed to Push, and not to Admit.
-func (q *AdmissionQueue) IsFull() bool { return !q.waiting.IsEmpty() || q.hasReachedLimit() }
-
-func (q *AdmissionQueue) hasReachedLimit() bool {
-	return q.inFlightBytes >= q.getMinLimit()+q.limit.extraBytes
-}
+func (q *AdmissionQueue) IsFull() bool { return q.inFlightBytes >= q.getMinLimit()+q.limit.extraBytes }
 
 func (q *AdmissionQueue) getMinLimit() int { return cmp.Or(q.MinLimitBytes, defaultMinAdmittedBytes) }
 
@@ -62,28 +56,18 @@ func (q *AdmissionQueue) Push(commit MergedCommit, start func(Admission)) {
 }
 
 // Finish ends an admitted commit, and admits queued ones. isBuilt is false if the commit failed or was never proposed.
-func (q *AdmissionQueue) Finish(finished Admission, isBuilt bool, now time.Duration) (delay time.Duration) {
+func (q *AdmissionQueue) Finish(finished Admission, isBuilt bool, now time.Duration) {
 	q.inFlightBytes -= finished.byteCount
 	if isBuilt {
 		q.limit.observeCommit(finished, q.admittedBytes, q.getMinLimit(), now)
 	}
-	return q.Resume(now)
-}
-
-// Resume admits the queued commits that are due. If delay is positive, it must be called again after that time.
-func (q *AdmissionQueue) Resume(now time.Duration) (delay time.Duration) {
-	for !q.waiting.IsEmpty() && !q.hasReachedLimit() {
-		if q.inFlightBytes > 0 && q.nextAdmissionTime > now+pacingQuantum {
-			return q.nextAdmissionTime - now
-		}
+	for !q.waiting.IsEmpty() && !q.IsFull() {
 		start, byteCount, waitedBytes := q.waiting.Pop(maxOvertakingBytes)
 		admitted := q.Admit(byteCount, now)
 		admitted.WaitedBytes = int(waitedBytes)
-		q.nextAdmissionTime = max(q.nextAdmissionTime, now) + q.limit.computeSpacing(byteCount)
 		start(admitted)
 	}
 	if q.inFlightBytes == 0 {
 		q.limit = admissionLimit{} // The next burst may cost more for each byte.
 	}
-	return 0
 }

@@ -78,10 +78,3 @@ func (l *admissionLimit) compareLatencies(roundTrip time.Duration) {
 	}
 	l.jitterQueueTime = min(max(l.jitterQueueTime+step, 0), maxJitterQueueTime)
 }
-
-func (l *admissionLimit) computeSpacing(byteCount int) time.Duration {
-	if l.flatRoundCount < maxFlatRoundCount {
-		return 0
-	}
-	return time.Duration(float64(byteCount) / slices.Max(l.rates[:]) * 100 / 125)
-}
