@@ -7,30 +7,27 @@ import (
 )
 
 // VisitKeyOffsets passes the position in body, an encoded CommitBody, of each operation's non-empty key to visitKey, in increasing order.
-// For a merged commit it continues with each part, whose own position goes to visitPart first.
-func VisitKeyOffsets(body []byte, visitKey, visitPart func(offset int)) {
-	visitOffset := func(field *byte, visit func(int)) {
-		if offset := uintptr(unsafe.Pointer(field)) - uintptr(unsafe.Pointer(unsafe.SliceData(body))); offset < uintptr(len(body)) {
-			visit(int(offset))
-		}
+// If body is a merged commit, it then passes the range of each part, with its size, to visitPart.
+func VisitKeyOffsets(body []byte, visitKey func(offset int), visitPart func(start, end int)) {
+	locateField := func(field *byte) uintptr {
+		return uintptr(unsafe.Pointer(field)) - uintptr(unsafe.Pointer(unsafe.SliceData(body)))
 	}
-	visitOperationKey := func(operation kv.Operation, _ int) {
-		if operation.Key != "" {
-			visitOffset(unsafe.StringData(operation.Key), visitKey)
+	_, _ = visitCommit(body, func(kv.Condition) {}, func(operation kv.Operation, _ int) {
+		if offset := locateField(unsafe.StringData(operation.Key)); operation.Key != "" && offset < uintptr(len(body)) {
+			visitKey(int(offset))
 		}
-	}
-	_, _ = visitCommit(body, func(kv.Condition) {}, func(operation kv.Operation, count int) {
-		if visitOperationKey(operation, count); operation.Kind != operationMerged {
+		if operation.Kind != operationMerged || len(operation.Value) == 0 {
 			return
 		}
-		parts := Codec{buffer: operation.Value, isDecoding: true, isImmutable: true}
-		for len(parts.buffer) > 0 {
+		parts, start := Codec{buffer: operation.Value, isDecoding: true, isImmutable: true}, int(locateField(&operation.Value[0]))
+		for valueEnd := start + len(operation.Value); start < valueEnd; {
 			var part []byte
 			if parts.Bytes(&part); len(part) == 0 {
 				return
 			}
-			visitOffset(&part[0], visitPart)
-			_, _ = visitCommit(part, func(kv.Condition) {}, visitOperationKey)
+			end := valueEnd - len(parts.buffer)
+			visitPart(start, end)
+			start = end
 		}
 	})
 }

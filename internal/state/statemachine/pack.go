@@ -21,6 +21,7 @@ const (
 	sourceTag      copySource = iota // where the previous copy of this source was written
 	sourceKey                        // likewise
 	sourceDistance                   // at an explicit distance before the end of the output
+	sourceRepeat                     // at the last explicit distance
 	sourceBits     = 2
 )
 
@@ -32,13 +33,15 @@ const (
 
 var errMalformedPacking = errors.New("malformed packed entry")
 
-// Packer removes the repeated tags, client IDs and key prefixes of an entry. Unlike a general compressor, it does not read values.
+// Packer removes the repeated tags, client IDs and key prefixes of an entry. Unlike a general compressor, it searches nothing.
 type Packer struct {
 	data, packed []byte
 	// literalStart is the first byte of data that packed lacks.
 	literalStart int
 	// copyStarts holds the position of the last copy of sourceTag and of sourceKey.
 	copyStarts [sourceDistance]int
+	// lastDistance is that of the last copy of sourceDistance.
+	lastDistance int
 	// clientStarts is a hash table of the positions of client IDs.
 	clientStarts [256]int32
 }
@@ -55,12 +58,12 @@ func (p *Packer) PackEntry(data []byte) []byte {
 			bodyStart := len(data) - len(rest) - len(next.body)
 			p.packTag(len(data)-len(batch), bodyStart)
 			p.packClientID(bodyStart)
-			bodyEnd := bodyStart + len(next.body)
+			bodyEnd, previousPartBytes := bodyStart+len(next.body), 0
 			wire.VisitKeyOffsets(next.body,
 				func(offset int) { p.packPrefix(sourceKey, bodyStart+offset, bodyEnd) },
-				// The IDs of a merged commit's parts start with its group.
-				func(offset int) {
-					p.packPrefix(sourceTag, bodyStart+offset, min(bodyStart+offset+clientIDBytes, bodyEnd))
+				func(start, end int) {
+					p.packPart(bodyStart+start, bodyStart+min(end, start+previousPartBytes), previousPartBytes)
+					previousPartBytes = end - start
 				})
 		}
 		batch = rest
@@ -95,9 +98,42 @@ func (p *Packer) packClientID(start int) {
 	previous := int(p.clientStarts[id[0]])
 	p.clientStarts[id[0]] = int32(start)
 	if previous != 0 && string(p.data[previous:previous+clientIDBytes]) == string(id) {
-		p.appendCopy(sourceDistance, start, clientIDBytes)
-		p.packed = binary.AppendUvarint(p.packed, uint64(start-previous))
+		p.appendDistantCopy(start, clientIDBytes, start-previous)
 	}
+}
+
+// packPart copies the runs of data[start:end] that the previous part, which is distance earlier, has at the same offsets.
+// The ranks of a job differ in little but a client ID, some digits and a value.
+func (p *Packer) packPart(start, end, distance int) {
+	const wordBytes = 4
+	if start = max(start, p.literalStart); start >= end {
+		return
+	}
+	part, previous := p.data[start:end], p.data[start-distance:end-distance]
+	for offset := 0; offset+wordBytes <= len(part); offset += wordBytes {
+		if [wordBytes]byte(part[offset:]) != [wordBytes]byte(previous[offset:]) {
+			offset += min(offset, start+offset-p.literalStart) / 16 * wordBytes // The step grows within a value.
+			continue
+		}
+		first, last := offset, offset+wordBytes
+		for first > 0 && start+first > p.literalStart && part[first-1] == previous[first-1] {
+			first--
+		}
+		for last < len(part) && part[last] == previous[last] {
+			last++
+		}
+		p.appendDistantCopy(start+first, last-first, distance)
+		offset = last + 1 - wordBytes
+	}
+}
+
+func (p *Packer) appendDistantCopy(start, length, distance int) {
+	if distance == p.lastDistance {
+		p.appendCopy(sourceRepeat, start, length)
+		return
+	}
+	p.appendCopy(sourceDistance, start, length)
+	p.packed, p.lastDistance = binary.AppendUvarint(p.packed, uint64(distance)), distance
 }
 
 func (p *Packer) appendLiterals(end int) {
@@ -117,6 +153,7 @@ func UnpackEntry(packed []byte) ([]byte, error) {
 	}
 	data := make([]byte, 0, size)
 	var copyStarts [sourceDistance]int
+	var distance uint64
 	for {
 		literals, rest, ok := replicated.SplitSized(packed)
 		if !ok || len(literals) > int(size)-len(data) {
@@ -131,8 +168,10 @@ func UnpackEntry(packed []byte) ([]byte, error) {
 		if ok && source < sourceDistance {
 			start, copyStarts[source] = uint64(copyStarts[source]), len(data)
 		} else if ok {
-			start, packed, ok = replicated.SplitUvarint(packed)
-			start = uint64(len(data)) - start
+			if source == sourceDistance {
+				distance, packed, ok = replicated.SplitUvarint(packed)
+			}
+			start = uint64(len(data)) - distance
 		}
 		if written := uint64(len(data)); !ok || start > written || length > min(written-start, size-written) {
 			return nil, errMalformedPacking

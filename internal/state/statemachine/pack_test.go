@@ -46,7 +46,7 @@ func TestPackingRemovesMostOverhead(t *testing.T) {
 }
 
 func TestPackingShortensParts(t *testing.T) {
-	const partCount, expectedSavedBytes = 100, 6
+	const partCount, expectedSavedBytes = 100, 24
 	data, _ := buildJobEntry(partCount, partCount)
 	packed := new(Packer).PackEntry(data)
 	if unpacked, err := UnpackEntry(packed); err != nil || !bytes.Equal(unpacked, data) {
@@ -80,4 +80,32 @@ func TestPackingKeepsDamagedEntriesAndRefusesDamagedInput(t *testing.T) {
 		}
 		_, _ = UnpackEntry(damageBytes(packed)) // It must not panic.
 	}
+}
+
+// BenchmarkPackParts packs the addresses of 100 ranks that each have their own client.
+func BenchmarkPackParts(b *testing.B) {
+	const partCount, valueBytes = 100, 256
+	source := rand.NewChaCha8([32]byte{})
+	var parts []byte
+	for index := range partCount {
+		put := kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprintf("job/1234567/0/%d/address", 500_000+109*index), Value: make([]byte, valueBytes)}
+		own := wire.CommitID{Sequence: 1}
+		_, _ = source.Read(put.Value)
+		_, _ = source.Read(own.Client[:])
+		body := wire.CommitBody{ID: wire.NewPartID(testGroup, own), RecentIndex: 1<<20 + source.Uint64()%100, Txn: kv.Txn{Operations: []kv.Operation{put}}}
+		parts = replicated.AppendSized(parts, new(wire.Codec).Append(nil, &body))
+	}
+	data := EncodeEntry(1, AppendCommit(nil, 1, new(wire.Codec).Append(nil, &wire.CommitBody{Txn: wire.NewMergedTxn("job/barrier", parts)})))
+	var packer Packer
+	b.Run("pack", func(b *testing.B) {
+		for b.Loop() {
+			packer.PackEntry(data)
+		}
+		b.ReportMetric(float64(len(packer.PackEntry(data)))/partCount, "B/part")
+	})
+	b.Run("unpack", func(b *testing.B) {
+		for packed := packer.PackEntry(data); b.Loop(); {
+			_, _ = UnpackEntry(packed)
+		}
+	})
 }
