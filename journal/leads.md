@@ -123,9 +123,7 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 ## Open leads of release 0.9.0
 
 - With the leader's output at 300 kB/s, commits of 1 MB on half the brokers timed out in 4 of 4 runs, against 1 of 4 with 0.8.0. The cause was not traced.
-- Under `lease run`, a program behind `script` or `runuser` got two SIGTERMs, and one with 0.8.0. One run each.
 - One run of the slow-link scenarios ended with "the members did not start", and 80 further starts did not repeat it.
-- One of six rounds of concurrent `member force-recover` commands left no leader. It was not investigated.
 - In `exchange` on 0.8.0, 62,500 ranks on each broker all failed with `overloaded`, from its memory for requests. [baselines-0.8.0.md](baselines-0.8.0.md) has the command.
 - `test_polled_watch_completes_batch` failed once on a busy machine, and its message was not kept. It passed beside 8, 24 and 56 busy loops on two cores, and in 24 runs with
   random pauses of the nodes. Batches also completed with link delays above the poll's timeout, and with a paused follower. At 56 loops it took 127 s for two deadlines of 60 s and its commits, so the deadline is the first suspect.
