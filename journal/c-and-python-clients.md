@@ -79,3 +79,44 @@ A fence or an allgather has one rank. A command also starts a process and connec
 | List, 10,000 | 5.2 to 6.1 | 2.6 to 3.6 | 6.2 to 8.9 | 19 to 28 |
 | Count, 1 | 0.019 to 0.024 | 0.017 to 0.022 | 0.02 to 0.024 | 5.7 to 9.1 |
 | Count, 10,000 | 0.038 to 0.041 | 0.028 to 0.035 | 0.039 to 0.042 | 5.9 to 9 |
+
+## Inputs that the first benchmark lacked
+
+| Mean in ms, 8 cores of a busy machine | Go | C before | C after | Python before | Python after |
+|---|---|---|---|---|---|
+| List 1,000 values of 3 KB | 29 to 38 | 82, 148 | 10 to 15 | 91, 137 | 11 to 13 |
+| List 10,000 values of 64 B | 5.8 to 14 | 4.1 to 6.5 | 4.4 to 5.1 | 12 to 22 | 9.6 to 12 |
+
+- The C library made a round trip for each value above 2 KiB. It now sends up to 32 requests together, for at most one page of bytes.
+- Python's entries are built in the extension module, and hidden from the garbage collector. This listing is still the largest ratio to Go: 1.3 to 1.7 in three runs.
+- `rootcast get` of 16 MiB took 83 and 106 ms, and 33 to 39 ms without the copies in `fmt`. Any command spends about 9 ms starting, most of it in the initializers of the server's libraries.
+- Go's allgather of 1 MiB seemed 2 to 13 times slower than C's. It is only the first to run: a new store's first such calls take 40 to 75 ms from Python too, and later ones 15.
+  One run had a mean of 167 ms for Go's small allgather. That did not recur, and is unexplained.
+
+## Where a rendezvous spends its time
+
+A broadcast to 4,096 ranks on 16 shared cores, before the changes. Times are from the first rank's start, in one run of 333 ms.
+
+| Phase | Half, 90% and all ranks done, ms | A rank's CPU, µs, range of 3 runs | With TCPStore |
+|---|---|---|---|
+| Connect | 89, 176, 219 | 186 to 366 | 205 to 235 |
+| `get` | 167, 217, 258 | 106 to 132 | 68 to 81 |
+| `add` | 210, 252, 304 | 81 to 101 | 29 to 35 |
+| `wait` | 302, 323, 333 | 187 to 227 | 48 to 60 |
+
+Brokers add 170 to 220 µs for each rank, mostly in system calls, and members 90 to 130. The sum keeps 16 cores busy for about 0.22 s, so the time is CPU and not waiting.
+`get` is now one wait at Latest, `add` goes straight to the library, and `wait` encodes its keys once. In alternating runs they fell from 108, 102 and 226 µs to 79, 70 and 170.
+The outcome of a group's agreement is one commit, without the read that followed a failed one.
+
+`.ci/clients benchmark broadcast group --ranks 4096`, on an idle 32-core EPYC, with the same nodes: medians and ranges of nine runs, in three alternating sets.
+
+| Seconds | Before | After | TCPStore | Ratio of the medians |
+|---|---|---|---|---|
+| Broadcast | 0.24 (0.21 to 0.42) | 0.21 (0.19 to 0.39) | 0.57 (0.50 to 0.82) | 0.37 |
+| The same after `init_method="rootcast://"` | 0.40 (0.36 to 0.45) | 0.32 (0.31 to 0.36) | 0.56 (0.52 to 0.62) | 0.57 |
+
+The broadcast meets the goal of one half, in each run (0.33 to 0.47). The old client's median met it on this machine too, and the two ranges overlap. On 16 shared cores the ratio was 0.4 to 0.7, and once 0.9.
+A gather of 1,024 ranks fell from 0.26 to 0.32 s to 0.22 to 0.25 s. The first broadcast of each set is the slowest, for both stores.
+
+With `rootcast://` the goal is missed. Its agreement adds five round trips to a rank's five, and TCPStore makes none.
+Not tried: fences in place of its two barriers, which would save two, and a `wait` in one request, which the check of the key's queue prevents.

@@ -37,7 +37,18 @@ A failed `Lock` or `Unlock` continues in the background, so each explains up to 
 The load first recorded `GrantLease` as one commit. On a starved machine its lease of 1 s expired before the call's own first renewal, which broke the rule `progress` without a bug. They are now two calls.
 
 Seeds 1 to 40 passed. The first 16 had 26 to 167 acquisitions each. Two bugs were planted in the client, and both seeds of each failed: one contender in eight ignores its predecessor
-(`lock-exclusion`, `lock-order`, `lock-handover`), and the fencing token is the lease's ID (those and `version-reused`). The simulation and the C and Python drivers do not call `Lock`.
+(`lock-exclusion`, `lock-order`, `lock-handover`), and the fencing token is the lease's ID (those and `version-reused`).
+
+`LockScript` now generates these calls for Go, the simulation and the C and Python drivers, so all three clients contend for one lock. In place of the recorded first renewal, the first `Lock` resumes the lease.
+A driver's `Lock` has the 4 s beyond its timeout that the C library may take to join and leave the queue.
+
+## Followers
+An entry of `FollowSequence` must be the first key after the previous one in its own snapshot, which is a listing with a limit of 1. It follows the workload's queue, whose keys are moved away meanwhile.
+An entry of `Follow` must complete the whole value. A wrong report that a value was replaced is not detected, and a sequence's follower need not make progress.
+
+The drivers also gained `Allgather` and both followers, and a lease's second key is now often attached by a move or a copy.
+Three bugs were planted in the C library together, and seed 22 showed each: a contender ignores its predecessor, a follower drops a batch's first key, and an allgather truncates a value.
+Of seeds 1 to 20, seed 17 found a real one: `rootcast_lock` returned `ROOTCAST_CANCELED` if its lease ended before a broker took its commit. After the fix, that seed and seeds 21 to 32 passed.
 
 ## Evidence
 Each rule has a scripted history that violates it, and the test asserts the exact set of violated rules. The

@@ -55,3 +55,25 @@ the launcher sets `OMPI_MCA_bml` to a component that does not exist. `MPI_Init` 
 
 Unless the user has set them, ranks get `OMPI_MCA_schizo`, `OMPI_MCA_ess`, `OMPI_MCA_pmix`, `OMPI_MCA_pmix_base_async_modex=0`, `OMPI_MCA_*_backing_directory`, and `MPIR_CVAR_PMI_VERSION=1`, which keeps MPICH on PMI-1.
 Open MPI's shared memory is in `/dev/shm/rootcast-pmix-*`.
+
+## Start-up time
+
+With the helper installed, `exec` of `true` took 190 to 230 ms, and 30 ms without it. One node, shared cores, three alternating runs:
+
+| Cause | Change | `true`, ms |
+|---|---|---|
+| The helper is a child, so the launcher scanned all of `/proc` five times, here 580 processes | It reads its threads' lists of children, and scans only if one is not inherited | 93 to 120 |
+| OpenPMIx discovers the machine's topology, which no client got | A synthetic topology | 41 to 104 |
+
+Skipping the discovery was only half right: without the server's topology, each Open MPI rank makes its own. Whole runs of an empty program on 16 cores, in ms:
+
+| Program | Before | No discovery | Shared topology | The library's `mpiexec` |
+|---|---|---|---|---|
+| MPICH 4, 8 ranks | 388 to 415 | 231 to 263 | 327 to 370 | 170 to 208 |
+| Open MPI 5, 8 ranks | 786 to 810 | 665 to 686 | 581 to 632 | 592 to 602 |
+| Open MPI 5, 64 ranks | 2,013 to 2,155 | 1,828 to 1,967 | 1,251 to 1,534 | 899 to 944 |
+| Open MPI 4, 64 ranks | 1,447 to 1,505 | 1,309 to 1,379 | 402 to 467 | 1,262 to 1,435 |
+
+The helper cannot know the ranks' library, so it shares from 8 ranks on, where Open MPI's gain about equals MPICH's loss. It shares XML only: a mapping in memory was as fast, but depends on hwloc's release.
+With 64 ranks of Open MPI 5, the last reaches `main` after 1.0 s, against 0.6 s under `mpiexec`. The cause is unknown.
+Not tried: the discovery after the ranks' start, which would spare MPICH the wait. Not measured: a node with GPUs.

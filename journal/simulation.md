@@ -134,3 +134,14 @@ These tests run a fraction of the number that `-schedules` sets.
 | `TestSchedulesWithSlowMachines` | 1/5 | Slow parents, slow leaders, and two clients whose commits are staged in fragments. Members restart between the fragments, and a quarter of the schedules have the operator. The test fails unless the schedules exercise hedged reads and commits that win, changes of parent, handovers, appends that wait for congestion window, and staged commits that meet an election or a restart |
 
 About 1 in 1,000 schedules with bursts fails `progress` without a bug. Its reduced send window holds a commit behind the last burst for over 2 s, and the retry is below its reduced deduplication horizon.
+
+### Locks and followers
+
+`TestSchedulesWithLocksAndFollowers` runs a tenth of the schedules, in about 3 s. It is a variant, so that the other tests' seeds stay as they were. Seeds 20 to 1,519 passed too.
+Four contenders run the client's own wait, and two followers read a sequence and a value. A simulated client has one coroutine, so a contender renews its lease only while it holds the lock,
+and a failed call's key expires with it. The goroutines with which the Go client joins and leaves the queue therefore run only in the fault runner.
+
+| Deliberate fault | Seed that caught it | Rule |
+|---|---|---|
+| A contender takes the lock when its predecessor leaves, without a new listing | 12 | lock-exclusion |
+| A sequence's follower takes the first page of a listing for all of it | 5 | snapshot |
