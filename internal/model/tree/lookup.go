@@ -12,10 +12,10 @@ const (
 	// lookupWidth is the number of lookups that GetMany interleaves.
 	lookupWidth = 32
 	// typicalLinksBytes is what a descent reads before the address of most inner nodes.
-	typicalLinksBytes = 96
+	typicalLinksBytes = 128
 	// The cache lines that most searches read from there on, and those of most payloads.
-	typicalSearchLines  = 5
-	typicalPayloadLines = 3
+	typicalSearchLines  = 6
+	typicalPayloadLines = 5
 )
 
 // GetMany sets items[i] to the item of keys[i]. It descends for several keys at
