@@ -22,6 +22,8 @@ const (
 	receiverStallTimeout = 500 * time.Millisecond
 	// maxSharedOutputAge is how long a restricted user's unwritten reply delays other users' reads.
 	maxSharedOutputAge = 500 * time.Millisecond
+	// A connection's turn has about turnKeyCount keys, so that several segments share a write and a wakeup of the child.
+	turnKeyCount = 512
 	// minWindowBytesPerChild sets the least limit of the reply window. For 109 children it is 2 ms of a link of 200 MB/s.
 	minWindowBytesPerChild = 4 << 10
 )
@@ -198,15 +200,17 @@ func (q *WideReadQueue) addReceiver(c *connection) {
 func (q *WideReadQueue) Add(r *Request, keyCount int, step func()) {
 	c := r.connection
 	c.wideReadPosition = max(c.wideReadPosition, q.position) + uint64(keyCount)
+	// The connection's index keeps the reads of one turn together.
+	priority := c.wideReadPosition/turnKeyCount*turnKeyCount + uint64(c.index%turnKeyCount)
 	r.enterStage(stageQueue)
 	if !q.isUserBlocked(c) {
 		r.queue, r.resume = q, step
-		q.queue.add(r, c.wideReadPosition)
+		q.queue.add(r, priority)
 		return
 	}
 	user := &c.account.output
 	r.queue, r.resume, user.queue.slot = user, step, wideReadHeap
-	user.queue.add(r, c.wideReadPosition)
+	user.queue.add(r, priority)
 	if !user.isListed {
 		user.isListed, q.blockedUsers = true, append(q.blockedUsers, user)
 		q.pollTimer.Reset(outputPollInterval)
