@@ -41,8 +41,6 @@ type input struct {
 	err     error  // ends the input once pending holds no complete frame
 	// pooled backs pending, if that came from inputPool.
 	pooled *[]byte
-	// remainder backs what a dialed connection keeps of the loop's buffer. A stream of large frames would make half its bytes garbage.
-	remainder []byte
 
 	heldBytes     int // the memory of pending, except while it is being delivered
 	chargedBytes  int // held in the loop's inputBudget
@@ -242,12 +240,7 @@ func (c *conn) retainInput(data, rest []byte) {
 		c.dropInput()
 		return
 	case &data[0] == &c.loop.readBuffer[0]:
-		if c.isAccepted {
-			in.pending = slices.Clip(bytes.Clone(rest))
-		} else {
-			in.remainder = append(in.remainder[:0], rest...)
-			in.pending = slices.Clip(in.remainder)
-		}
+		in.pending = slices.Clip(bytes.Clone(rest))
 		c.loop.inputBudget.setCharge(c, len(rest)) // receiveBytes has checked that it fits
 	default:
 		in.pending = rest
