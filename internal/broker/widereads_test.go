@@ -152,3 +152,32 @@ func TestCommitOnLinkToAnotherStoreIsNotProposed(t *testing.T) {
 		t.Errorf("commitCount is %d and isClosed is %t, expected 0 and true", member.commitCount, c.isClosed)
 	}
 }
+
+// The replies are 25 MB, and the budget for unwritten ones is 1 MB.
+func TestFetchedSegmentsWaitForUnwrittenReplies(t *testing.T) {
+	const readCount, keyCount = 100, 128
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	var keys, pairs []string
+	value := strings.Repeat("v", 2000)
+	for index := range readCount * keyCount {
+		keys = append(keys, fmt.Sprint(index))
+		pairs = append(pairs, keys[index], value)
+	}
+	member.write(pairs...)
+	w.startBroker("leaf", broker.Config{Server: server.Options{PendingBytes: 4 << 20}}, "member")
+	c := w.connect("leaf")
+	w.NetworkLatency = func(from, to string) time.Duration {
+		if from == "leaf" && to != "member" {
+			return 100 * time.Millisecond // Output counts as unwritten until it arrives.
+		}
+		return time.Millisecond
+	}
+	for part := range slices.Chunk(keys, keyCount) {
+		c.sendRead(atLeast(0), part...)
+	}
+	if w.Run(190 * time.Millisecond); len(c.frames) > 10 {
+		t.Errorf("%d replies were unwritten at once, expected at most 10", len(c.frames))
+	}
+	c.expectValues(c.lastID, slices.Repeat([]string{value}, keyCount)...)
+}

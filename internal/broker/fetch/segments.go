@@ -45,7 +45,7 @@ func (q *segmentQueue) observeReply(keyCount int, latency time.Duration) {
 // segmentedFetch is the first fetch of a wide read. It fills the cache, and then calls handleFetch.
 type segmentedFetch struct {
 	read *entryRead
-	// remainingKeys are in no segment yet. They were missing when the queue had no other read, unless hasWaited.
+	// remainingKeys are in no segment yet. With hasWaited, other fetches may have cached some of them.
 	remainingKeys [][]byte
 	hasWaited     bool
 	openCount     int
@@ -118,12 +118,16 @@ func (f *segmentedFetch) startSegment() {
 	}
 }
 
-// finishSegment passes on the last segment's reply, which answers the read if it has all keys.
+// finishSegment passes on the last segment's reply, which answers the read if it has all keys and the output has space.
 func (f *segmentedFetch) finishSegment(reply *wire.ReadReply, err error) {
 	if f.openCount--; f.err == nil {
 		f.err = err
 	}
-	if f.openCount == 0 && len(f.remainingKeys) == 0 {
-		f.read.handleFetch(reply, f.err)
+	if f.openCount > 0 || len(f.remainingKeys) > 0 {
+		return
 	}
+	if !f.read.reader.wideReads.HasOutputSpace(f.read.request) {
+		reply = nil
+	}
+	f.read.handleFetch(reply, f.err)
 }
