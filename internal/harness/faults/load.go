@@ -78,6 +78,7 @@ type Load struct {
 	stopTime           time.Time
 	isStopped          bool
 	barrierWaiterCount int
+	waiterCountsByName map[string]int
 	err                error
 }
 
@@ -96,7 +97,7 @@ func DialLoad(ctx context.Context, config LoadConfig) (*Load, error) {
 		allgatherGroups = nil
 	}
 	load := &Load{
-		config: config, startTime: time.Now(),
+		config: config, startTime: time.Now(), waiterCountsByName: map[string]int{},
 		workload: checker.NewWorkload(checker.WorkloadConfig{
 			Seed: config.Seed, Prefix: keyPrefix, Clock: config.Clock,
 			SessionCount: longSessionCount, OmitsLevel7Kinds: config.HasPreviousRelease, HasFences: true,
@@ -218,7 +219,7 @@ func (l *Load) hasHealed() bool {
 	return l.isHealed
 }
 
-// beginCall records the start of a call, or returns nil if the load has stopped.
+// beginCall records the start of a call, or returns nil if the load has stopped. A read may replace the barrier call of a group.
 func (l *Load) beginCall(id checker.SessionID, request checker.Request, timeout time.Duration) *checker.Operation {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -231,8 +232,13 @@ func (l *Load) beginCall(id checker.SessionID, request checker.Request, timeout 
 	if l.isHealed {
 		timeout = l.config.RecoveryTimeout
 	}
+	// A stopping load opens no new round, or some of its groups would nearly always be waiting.
+	if request.Barrier.Size > 1 && !l.stopTime.IsZero() && l.waiterCountsByName[request.Barrier.Name] == 0 {
+		request = checker.Request{Kind: checker.KindRead, Keys: []string{keyPrefix + "counter/0"}}
+	}
 	if request.Kind == checker.KindBarrier {
 		l.barrierWaiterCount++
+		l.waiterCountsByName[request.Barrier.Name]++
 	}
 	return l.recorder.Begin(id, request, timeout)
 }
@@ -254,6 +260,7 @@ func (l *Load) finishCall(operation *checker.Operation, response checker.Respons
 	defer l.mutex.Unlock()
 	if operation.Kind == checker.KindBarrier {
 		l.barrierWaiterCount--
+		l.waiterCountsByName[operation.Barrier.Name]--
 	}
 	if operation.Kind == checker.KindCommit && response.Error == "" {
 		l.lastCommitStart.Store(max(l.lastCommitStart.Load(), int64(operation.Start)))

@@ -118,7 +118,7 @@ func (p *pipelineLoad) startRequest(s *pipelinedSession, request checker.Request
 		}
 		s.nextCallTime = time.Now().Add(drawDuration(p.random, maxThinkTime))
 	}
-	p.submitRequest(ctx, s.session, request, finish)
+	p.submitRequest(ctx, s.session, operation.Request, finish)
 }
 
 func (p *pipelineLoad) submitRequest(ctx context.Context, session *client.Session, request checker.Request, finish func(checker.Response)) {
