@@ -112,6 +112,9 @@ func (s *Store) rotateSegment(log *raftLog, requiredBytes int64) error {
 // writeFrame syncs frame at the end of log, and publishes it.
 func (s *Store) writeFrame(log *raftLog, frame []byte) error {
 	fillFrameHeader(frame, log.tail.getSalt(), log.state.Position)
+	if log.writeLargeFrame(frame) {
+		return s.publishFrame(log, frame)
+	}
 	if _, err := log.file.WriteAt(frame, log.tailOffset); err != nil {
 		return err
 	}

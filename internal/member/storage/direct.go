@@ -40,6 +40,17 @@ func (l *raftLog) openDirectFile() {
 	l.direct = directFile{wasTried: true, isOpen: err == nil, descriptor: descriptor}
 }
 
+// writeLargeFrame reports whether one blocking direct write has made frame durable. If not, the caller writes it through the page cache.
+// It leaves out the frames of PrepareWrite, so it never repeats a failed write on the descriptor that has already reported the error.
+func (l *raftLog) writeLargeFrame(frame []byte) bool {
+	// The runtime aligns an allocation of this size to a page.
+	if len(frame) <= maxDirectBytes || !l.direct.isOpen || isFaultInjected() || l.tailOffset%pageBytes != 0 {
+		return false
+	}
+	byteCount, err := unix.Pwrite(l.direct.descriptor, frame, l.tailOffset)
+	return err == nil && byteCount == len(frame)
+}
+
 // evictPages drops the clean pages of file from the page cache. A direct write would have to do that.
 func evictPages(file vfs.File) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {

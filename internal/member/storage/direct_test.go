@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 )
 
@@ -75,5 +77,54 @@ func TestCrashDuringDirectAppend(t *testing.T) {
 	}
 	if directCount < stepCount/2 || directCount == stepCount {
 		t.Errorf("%d of %d appends were direct, expected all but those that rotate or upgrade", directCount, stepCount)
+	}
+}
+
+// countingFile counts the writes through the page cache.
+type countingFile struct {
+	vfs.File
+	writeCount int
+}
+
+func (f *countingFile) WriteAt(content []byte, offset int64) (int, error) {
+	f.writeCount++
+	return f.File.WriteAt(content, offset)
+}
+
+func TestLargeFrameIsWrittenDirectlyUnlessThatFails(t *testing.T) {
+	options := newDiskOptions(t)
+	options.SegmentBytes = 16 * maxDirectBytes
+	s, m := createStore(t, options)
+	defer s.Close()
+	random := rand.NewChaCha8([32]byte{})
+	appendEntry := func(byteCount int) {
+		t.Helper()
+		entry := newEntry(m.getLastIndex()+1, m.hardState.Term, make([]byte, byteCount))
+		_, _ = random.Read(entry.Data)
+		m.entries = append(m.entries, entry)
+		requireNoError(t, s.Append(nil, []*raftpb.Entry{entry}))
+		requireRecoveryOfCopy(t, options, fmt.Sprint("after entry ", entry.GetIndex()), m)
+		if actual, err := readModel(s); err != nil || !actual.isEqual(m) {
+			t.Fatalf("entry %d: the log reads back differently, with error %v", entry.GetIndex(), err)
+		}
+	}
+	appendEntry(4 * maxDirectBytes)
+	appendEntry(maxDirectBytes) // The new segment has room for the next three.
+	if !s.log.direct.isOpen {
+		t.Skip("the temporary directory has no direct I/O")
+	}
+	file := &countingFile{File: s.log.file}
+	s.log.file = file
+	appendEntry(maxDirectBytes + 1)
+	if file.writeCount != 0 {
+		t.Fatal("a large frame passed through the page cache")
+	}
+	readOnly, err := os.Open(os.DevNull)
+	requireNoError(t, err)
+	defer readOnly.Close()
+	requireNoError(t, unix.Dup3(int(readOnly.Fd()), s.log.direct.descriptor, unix.O_CLOEXEC))
+	appendEntry(maxDirectBytes + 1)
+	if file.writeCount != 1 {
+		t.Fatalf("a failed direct write was followed by %d writes through the page cache, expected 1", file.writeCount)
 	}
 }
