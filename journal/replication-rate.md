@@ -17,4 +17,14 @@ The first suspect was TCP: one stream, with Reno. But three limits, which keep o
 
 So the rate was bounded by the rate of the Raft loop's batches: 256 KiB in 4 ms is 65 MB/s. That loop is about two thirds busy at this load, and also waits for a P.
 
-A follower that fell behind then added to it. Its appends are held, and were packed again when they were released, which took 12% of the loop's time. A held append now keeps its packed entry.
+A follower that fell behind then added to it. Its appends are held, and were packed again when they were released, which took 0.12 cores of that loop. A held append now keeps its packed entry.
+
+## Results
+
+`BenchmarkStreamThroughSlowLoops` sends frames of 200 KiB between two loops whose batches take 4 ms, over loopback on two busy cores. It carried 20 MB/s in three runs with the old limits, and 190, 80 and 190 MB/s with the new ones.
+Packing once was not timed.
+
+## Not built
+
+A restart loads the checkpoint, and then replays the log. Overlapping them gains only until the first commit that reads the tree, such as one with a condition, and the load already uses every core.
+The replay is bound by the serial executor, at about 2.6 µs a commit.
