@@ -16,6 +16,7 @@ One machine cannot answer these.
    They did not, so a second such cluster caps the members' links, and has a connection for each session.
 5. **Where does the time of a start of 1M ranks and of `exascale` go on 12,100 brokers, and do the fixes of the collapse hold there?** The third run only inferred its causes, and the fourth was too small to collapse.
    One machine has neither the members' links nor the 600 cores. The layout is the third run's, with [samplers](../test/scale/sample) on every machine.
+6. **Do the changes that the fifth run caused work on these links,** early enough to correct them, and what are the release's figures? They were measured on loopback and in simulation only, and concern 110 relays with 109 leaves each.
 
 All machines are virtual and on shared hosts, with 8 vCPUs and 32 GiB unless stated. Pairs are handoff p50 / p99 in milliseconds, and each figure is from one run.
 A machine's byte counters count its traffic twice, inside and outside its tunnel, so they are halved here.
@@ -164,6 +165,26 @@ All 138,156 commits of `durability` were present after those four power losses.
 
 **The old nodes did not collapse as they had with 12,100 brokers,** so these runs do not show that the collapse is gone. On the capped links they showed the refusals and half of the throughput, and the new nodes showed neither.
 The first cluster's old run was its first, and one member had 42% steal time in that fence.
+
+## 5. The fixes on 12,100 brokers
+
+126 machines were started and 115 kept, for 16 minutes: 253 core-hours. The nodes are those of "server: copy every commit that waits for a reservation", with five members and 30M keys.
+[where-the-time-goes.md](where-the-time-goes.md) has the job starts and the analysis. No run had a violation.
+
+| Load | Third run | This run |
+|---|---|---|
+| The target, by rack | 55,000 commits and 6.8M reads a second; 2.9M failed calls | 151,000 and 7.9M; 148,617 |
+| 75%, spread | 121,000 and 6.1M; 105,862 | 106,000 and 5.7M; 235,701, with a handover and 40% steal time on two members |
+| Handovers on the cluster | 14, of which two expired | 5, each within 50 ms |
+| A power loss of all members | Three members, 2M keys, 25%: a leader 6.5 s after the restart, and commits 20 s later | Five members, 35M keys, 50%: a leader after 16 s, and more than the offered rate 4 s later |
+
+**The collapse is gone.** After the power loss, the backlog lasted 12 s more. A machine's longest commit took 21 s at the median and 34 s at most, and no acknowledged commit was missing. That disk keeps unsynced writes.
+A member needed 4 to 8 s for its checkpoint, and then 5 to 8 s for the log. The first two that served had 700 children each for some seconds.
+
+**Mistakes**
+
+- The first power loss fell into the generators' setup again, since it was timed from their start. The script now waits for the load.
+- `hops` did not run: the members had given up on the other machines, which reached that step over 10 s later.
 
 ## Open
 
