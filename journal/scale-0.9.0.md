@@ -175,7 +175,7 @@ The first cluster's old run was its first, and one member had 42% steal time in 
 |---|---|---|
 | The target, by rack | 55,000 commits and 6.8M reads a second; 2.9M failed calls | 151,000 and 7.9M; 148,617 |
 | 75%, spread | 121,000 and 6.1M; 105,862 | 106,000 and 5.7M; 235,701, with a handover and 40% steal time on two members |
-| Handovers on the cluster | 14, of which two expired | 5, each within 50 ms |
+| Handovers on the cluster | 14, of which two expired | 5, none of which expired |
 | A power loss of all members | Three members, 2M keys, 25%: a leader 6.5 s after the restart, and commits 20 s later | Five members, 35M keys, 50%: a leader after 16 s, and more than the offered rate 4 s later |
 
 **The collapse is gone.** After the power loss, the backlog lasted 12 s more. A machine's longest commit took 21 s at the median and 34 s at most, and no acknowledged commit was missing. That disk keeps unsynced writes.
@@ -185,6 +185,24 @@ A member needed 4 to 8 s for its checkpoint, and then 5 to 8 s for the log. The 
 
 - The first power loss fell into the generators' setup again, since it was timed from their start. The script now waits for the load.
 - `hops` did not run: the members had given up on the other machines, which reached that step over 10 s later.
+
+## 6. The first changes, beside the old nodes
+
+121 machines for 10 minutes: 164 core-hours. *New* is "upstream: spread the moves of a slow follower's children over 2 s", with 8M keys, and *old* is the fifth run's nodes, with 1M. The tree is by rack.
+A fixed loop took these machines 1.3 times as long as the fifth run's. Start times are seconds, for the median leaf.
+
+| | New | Old |
+|---|---|---|
+| Released | 10.0, 8.5, 9.2 | 11.5, 8.1 |
+| All read | 15.9, 14.5, 14.2 | 16.4, 12.2 |
+| The same with a fingerprint collision, which was searched for | 14.7 | |
+| Other jobs meanwhile | 44 / 381 | 83 / 627 |
+| The target: commits and reads a second | 99,000 and **4.1M;** 9.1M failed calls | 96,000 and 7.4M; 1.2M |
+
+- **The collision no longer mattered, but the fence was no faster.** The leader's new admission limit held it at 140,000 ranks a second, with 2.8 cores idle.
+- **Removing the cap on replication made overload worse.** For 16 s the leader made 150,000 to 158,000 commits a second, against the old one's 100,000. The followers, which also served the reads, then applied 0.35 to 0.57 s late.
+  Reads with tokens waited for them, and timed out in the brokers' windows. Then the leader handed over to such a follower, and commits fell to 50,000 a second.
+- **Mistake:** the old nodes were not in the plan, and were copied once the new ones seemed slow. A comparison with the fifth run would have blamed the code for these machines.
 
 ## Open
 
