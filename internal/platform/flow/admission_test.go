@@ -108,7 +108,10 @@ func TestAdmissionBoundsBothQueuesNearFullThroughput(t *testing.T) {
 		workTime := commitCount * mergedCommitDuration * 100 / ((100*millisecond - path.stallTime) / millisecond)
 		maxDuration := workTime*21/20 + rampRoundTripCount*(path.roundTrip+path.replicationTime) + path.jitter
 		slices.Sort(l.backlogs)
-		backlog, maxBacklog := l.backlogs[commitCount/2], 2*burstQueueTime
+		backlog, maxBacklog := l.backlogs[commitCount/2], burstQueueTime+lastingQueueTime
+		if path.stallTime > 0 {
+			maxBacklog = burstQueueTime + jitterQueueTime
+		}
 		if len(l.backlogs) != commitCount || l.now > maxDuration || backlog > maxBacklog {
 			t.Errorf("%s: %d commits took %v with a median backlog of %v, expected %d in %v with at most %v", name, len(l.backlogs), l.now, backlog, commitCount, maxDuration, maxBacklog)
 		}
@@ -123,7 +126,7 @@ func TestAdmissionLimitGrowsUnderLastingJitter(t *testing.T) {
 	for jitter, minBusyPercent := range map[time.Duration]time.Duration{20 * time.Millisecond: 80, 60 * time.Millisecond: 50, 100 * time.Millisecond: 33} {
 		l := runBurst(burstPath{senderCount: 110, roundTrip: 2 * time.Millisecond, replicationTime: 2 * time.Millisecond, replicationJitter: jitter}, commitCount)
 		slices.Sort(l.backlogs)
-		backlog, maxBacklog, maxDuration := l.backlogs[commitCount/2], 2*burstQueueTime, commitCount*mergedCommitDuration*100/minBusyPercent
+		backlog, maxBacklog, maxDuration := l.backlogs[commitCount/2], burstQueueTime+lastingQueueTime, commitCount*mergedCommitDuration*100/minBusyPercent
 		if l.now > maxDuration || backlog > maxBacklog {
 			t.Errorf("with a jitter of %v the burst took %v with a median backlog of %v, expected at most %v and %v", jitter, l.now, backlog, maxDuration, maxBacklog)
 		}

@@ -8,9 +8,10 @@ import (
 const (
 	// burstQueueTime is the work that merged commits may queue at the members. Every handoff waits for about that long.
 	burstQueueTime = 10 * time.Millisecond
-	// Jitter leaves the members idle, and a very large job must end well within a fence's timeout. So the
-	// queue grows by a jitterGrowthDivisor-th of the time for which there is jitter, up to maxJitterQueueTime.
-	jitterGrowthDivisor, maxJitterQueueTime = 100, 3 * burstQueueTime
+	// A very large job must end well within a fence's timeout. So the queue grows by a queueGrowthDivisor-th of a burst's duration, up to
+	// lastingQueueTime, which gives the last tenth of a real link. Jitter leaves the members idle, so it doubles that growth, up to jitterQueueTime.
+	queueGrowthDivisor                = 200
+	lastingQueueTime, jitterQueueTime = 3 * burstQueueTime / 2, 3 * burstQueueTime
 	// recentRoundCount round trips outlast most periods in which a host is slow.
 	recentRoundCount = 8
 	// The limit doubles in each round trip, however long that is, until the rate has not grown in maxFlatRoundCount of them.
@@ -22,7 +23,7 @@ const (
 type admissionLimit struct {
 	extraBytes int // above the least limit
 	// baseLatency is the least median of latencies since the last round trip at the least limit.
-	baseLatency, jitterQueueTime time.Duration
+	baseLatency, addedQueueTime time.Duration
 	// latencies and rates, in bytes for each nanosecond, are the means of the last round trips.
 	latencies  [recentRoundCount]time.Duration
 	rates      [recentRoundCount]float64
@@ -53,7 +54,7 @@ func (l *admissionLimit) observeCommit(finished Admission, admittedBytes int64, 
 	l.roundCount, l.round = l.roundCount+1, admissionRound{endOffset: admittedBytes}
 	l.compareLatencies(latency)
 
-	queueTime := burstQueueTime + l.jitterQueueTime
+	queueTime := burstQueueTime + l.addedQueueTime
 	if l.flatRoundCount++; rate > l.growthRate*5/4 {
 		l.growthRate, l.flatRoundCount = rate, 0
 	}
@@ -64,17 +65,18 @@ func (l *admissionLimit) observeCommit(finished Admission, admittedBytes int64, 
 	l.extraBytes = max(int(limitBytes)-minLimitBytes, 0)
 }
 
-// compareLatencies updates baseLatency and jitterQueueTime after a round trip.
+// compareLatencies updates baseLatency and addedQueueTime after a round trip.
 func (l *admissionLimit) compareLatencies(roundTrip time.Duration) {
 	latencies := l.latencies
 	sorted := latencies[:min(l.roundCount, recentRoundCount)]
 	slices.Sort(sorted)
-	median, step := sorted[(len(sorted)-1)/2], roundTrip/jitterGrowthDivisor
+	median, step := sorted[(len(sorted)-1)/2], roundTrip/queueGrowthDivisor
 	if l.extraBytes == 0 || median < l.baseLatency {
 		l.baseLatency = median
 	}
-	if median <= AddMargin(sorted[0]) {
-		step = -step
+	if median > AddMargin(sorted[0]) {
+		l.addedQueueTime = min(l.addedQueueTime+2*step, jitterQueueTime)
+	} else {
+		l.addedQueueTime += min(max(lastingQueueTime-l.addedQueueTime, -step), step)
 	}
-	l.jitterQueueTime = min(max(l.jitterQueueTime+step, 0), maxJitterQueueTime)
 }
