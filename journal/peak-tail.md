@@ -37,7 +37,7 @@ One thread makes a huge page resident in 0.25 ms if the host has backed it, and 
 - **A log frame above 256 KiB is a direct write too.** With 512 KiB, the median write took 0.82, 0.86 and 0.74 ms in place of 1.06, 0.92 and 1.05, and 0.29 to 0.36 ms of CPU time in place of 0.44 to 0.54.
   Within an overloaded cold run, such writes took 6.7 and 6.4 ms in place of 12.6 and 9.8. Handoffs showed no gain.
 
-With the first four changes, five cold runs had a p99 of 27, 24, 36, 29 and 37 ms. A sixth, with up to 21% of steal time and two more variants switched on, had 71. One cold run of 0.8.0 had 354 ms, with up to 27% of steal time.
+With these changes, or all but the last, five cold runs had a p99 of 27, 24, 36, 29 and 37 ms. A sixth, with up to 21% of steal time and two more variants switched on, had 71. One cold run of 0.8.0 had 354 ms, with up to 27% of steal time.
 The first second of a cold load, which the warm-up hides, still has 100 to 140 ms.
 
 A smaller history for each write was rejected on paper. Keeping one tree a second halves it only for a working set that is rewritten every second, and an exact read would replay up to 160,000 commits.
@@ -66,7 +66,7 @@ Means of the stages in ms. "To the leader" includes the broker's send window, an
 What stands in the way:
 
 - **The floor.** On these machines a handoff at `local` has a p50 of 3.1 ms and a p99 of 5.9, which is already the goal of `jobs`.
-- **At 160,000 commits/s, bursts and collections meet a pipeline with little slack.** The slowest handoffs are in entries of four to seven times the median size, and every stage is three to twenty times slower.
+- **At 160,000 commits/s, bursts and collections meet a pipeline with little slack.** The slowest handoffs are in entries of four to seven times the median size, and every stage is two to twenty times slower.
   In the cold runs, 42% to 82% of them met a collection. Without any checkpoint, p99 was 32 ms beside 31, before the changes.
 - **With 50M keys, `jobs` waits for the one disk.** Both runs directly follow the bulk load, so checkpoints run throughout. While two members wrote theirs, log writes took 6 to 18 ms in place of 0.7. The seconds with less of that have 8 to 12 ms.
 - **`zipf` is slow outside the log:** in the way to the leader, the reply and the read. In its worst episodes the loops of brokers and members took 5 to 16 ms for 2 to 7 ms of CPU time. Each member also spent half a core on cold pages.
