@@ -65,6 +65,8 @@ type testMember struct {
 	name          string
 	isLearner     bool
 	disk, witness *vfs.MemFS
+	// commitWorkTime is what the build of each commit takes.
+	commitWorkTime time.Duration
 	// fileGeneration is the generation that the machine's cluster file names.
 	fileGeneration uint64
 	isDiskFull     bool
@@ -270,6 +272,7 @@ func (m *testMember) Applied(update *statemachine.Update) {
 	if update.Version != update.PreviousVersion {
 		c.publishedIndex = max(c.publishedIndex, update.Index)
 	}
+	c.world.AddWorkTime(time.Duration(len(update.Commits)) * m.commitWorkTime)
 	m.snapshot = update.Snapshot
 	m.barriers = append(m.barriers, update.Barriers...)
 	for _, commit := range update.Commits {

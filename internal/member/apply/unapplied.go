@@ -81,6 +81,8 @@ func (u *UnappliedLog) MeasureUncommitted(commitIndex uint64) int {
 type DeferredAppends struct {
 	Messages  []*raftpb.Message
 	byteCount int
+	// commitIndex is the highest that the leader of term has sent meanwhile.
+	term, commitIndex uint64
 }
 
 // Defer reports whether it has taken message. It drops an empty one, which the next heartbeat repeats.
@@ -88,8 +90,29 @@ func (d *DeferredAppends) Defer(message *raftpb.Message, isApplyBehind bool) boo
 	if message.GetType() != raftpb.MsgApp || len(d.Messages) == 0 && !isApplyBehind {
 		return false
 	}
+	if message.GetTerm() > d.term {
+		d.term, d.commitIndex = message.GetTerm(), 0
+	}
+	if message.GetTerm() == d.term {
+		d.commitIndex = max(d.commitIndex, message.GetCommit())
+	}
 	if byteCount := base.MeasureEntries(message.GetEntries()); byteCount > 0 && d.byteCount+byteCount <= base.MaxBacklogBytes {
 		d.Messages, d.byteCount = append(d.Messages, message), d.byteCount+byteCount
 	}
 	return true
+}
+
+// TakeMessages removes the oldest appends, until their entries have at least minBytes. Each has the newest commit index of
+// its term, since the follower would otherwise apply nothing until a heartbeat. Raft limits that index to the append's last entry.
+func (d *DeferredAppends) TakeMessages(minBytes int) (taken []*raftpb.Message) {
+	for takenBytes := 0; len(d.Messages) > 0 && takenBytes < minBytes; {
+		message := d.Messages[0]
+		if message.GetTerm() == d.term {
+			message.Commit = new(d.commitIndex)
+		}
+		byteCount := base.MeasureEntries(message.GetEntries())
+		d.Messages[0], d.Messages, d.byteCount = nil, d.Messages[1:], d.byteCount-byteCount
+		taken, takenBytes = append(taken, message), takenBytes+byteCount
+	}
+	return taken
 }

@@ -150,9 +150,10 @@ func (c *Config) GetElectionTimeout() time.Duration { return ElectionTicks * c.T
 // GetChunkBytes is the size of one step of writing or transferring a checkpoint.
 func (c *Config) GetChunkBytes() int { return int(min(c.CheckpointLogBytes/4+1, 1<<20)) }
 
-// GetMaxUnappliedBytes is the apply backlog at which a follower stops taking entries.
+// GetMaxUnappliedBytes is the apply backlog at which a follower stops taking entries. Small commits of that size take
+// about 0.1 s to apply. So while a majority is short of CPU, commits slow down, and fresh reads wait little longer than that.
 func (c *Config) GetMaxUnappliedBytes() int {
-	return 2 * int(min(c.CheckpointLogBytes, MaxBacklogBytes))
+	return int(min(2*c.CheckpointLogBytes, 8*MaxEntryBytes))
 }
 
 // GetTailBytes is the least size of the applied entries that stay in memory.

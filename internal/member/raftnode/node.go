@@ -198,11 +198,11 @@ func (n *Node) flush() {
 	if n.IsStopped {
 		return
 	}
-	if len(n.Deferred.Messages) > 0 && !n.isApplyBehind() {
-		for _, message := range n.Deferred.Messages {
+	// UnappliedBytes omits the entries that are being written.
+	if len(n.Deferred.Messages) > 0 && !n.isApplyBehind() && !n.appender.IsWriting {
+		for _, message := range n.Deferred.TakeMessages(max(n.Config.GetMaxUnappliedBytes()-n.Log.UnappliedBytes, base.MaxEntryBytes)) {
 			n.stepPeerMessage(message) // To Raft, the network has delayed it.
 		}
-		n.Deferred = apply.DeferredAppends{}
 	}
 	n.drainReady() // Proposals must see the current leader.
 	n.DrainInbox()
