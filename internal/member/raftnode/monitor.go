@@ -49,6 +49,9 @@ type leaderMonitor struct {
 	roundTick     int
 	echoTimer     event.Timer
 	hasSeenLeader bool
+	// quietEndTick is when a follower that has deferred appends sends echoes again. Its acknowledgments
+	// release the log in bursts, behind which the replies of any leader would be late.
+	quietEndTick int
 	// successorID is the target of this slow leader's handover, or raft.None.
 	successorID uint64
 	// attemptIndex was the commit index when Raft last started that handover.
@@ -70,8 +73,11 @@ type echoState struct {
 	receiveTick int
 }
 
-// tick takes the time at which the stager last held a commit.
-func (m *leaderMonitor) tick(stagingTime time.Duration) {
+// tick takes the time at which the stager last held a commit, and whether appends wait for this member's apply.
+func (m *leaderMonitor) tick(stagingTime time.Duration, hasDeferredAppends bool) {
+	if hasDeferredAppends {
+		m.quietEndTick = m.TickCount + base.ElectionTicks
+	}
 	complaints := m.listComplaints()
 	// The ticks of a process that is short of CPU time are longer.
 	now := m.Loop.Now()
@@ -85,7 +91,7 @@ func (m *leaderMonitor) tick(stagingTime time.Duration) {
 		m.continueHandover()
 	case m.IsLeader():
 		m.handOverIfSlow(complaints, stagingTime)
-	case !m.IsVoter():
+	case !m.IsVoter(), m.TickCount < m.quietEndTick:
 	case m.round.IsDecided(m.Loop.Now()) || m.TickCount-m.roundTick >= base.ElectionTicks:
 		// At a fixed interval, the echoes could keep missing the stalls of a leader that runs periodically.
 		m.echoTimer.Reset(time.Duration(m.Config.Random.Int64N(int64(m.Config.TickInterval / 2))))

@@ -178,7 +178,7 @@ func (n *Node) Tick() {
 		n.reporter.sendReports(true)
 	}
 	n.messages.tick()
-	n.monitor.tick(n.proposer.stagingTime)
+	n.monitor.tick(n.proposer.stagingTime, len(n.Deferred.Messages) > 0)
 	n.Sender.Tick()
 	n.Changer.tick()
 	n.Log.Tick()
