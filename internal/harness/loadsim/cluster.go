@@ -73,6 +73,8 @@ type Node struct {
 	Health   member.Health
 	Version  uint64
 	SyncTime time.Duration
+	// AddedKeyTime lengthens the build of each key, as on a member whose reads take its CPU.
+	AddedKeyTime time.Duration
 
 	world *simulated.World
 }
@@ -80,7 +82,7 @@ type Node struct {
 // Applied implements member.Observer.
 func (n *Node) Applied(update *statemachine.Update) {
 	n.Version = update.Version
-	n.world.AddWorkTime(time.Duration(len(update.Keys)) * keyTime)
+	n.world.AddWorkTime(time.Duration(len(update.Keys)) * (keyTime + n.AddedKeyTime))
 }
 
 // ReportResults implements member.ResultObserver.
