@@ -108,10 +108,10 @@ func (l *rateLimiter) openLimit(grant kv.Grant, now time.Duration) *flow.RateLim
 	return l.grants[key]
 }
 
-func (l *rateLimiter) observeLatency(latency, now time.Duration) {
+func (l *rateLimiter) observeLatency(latency time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.share.ObserveLatency(latency, now)
+	l.share.ObserveLatency(latency)
 }
 
 // reserveCommits schedules commits by the lowest of their limits, once all of those admit one.
@@ -157,7 +157,7 @@ func (c *committer) forwardWithinRate(r *Request, message *wire.Commit) {
 	if isSampled {
 		r.recycle = func() {
 			if r.timing.errorCode == kv.CodeOK {
-				limiter.observeLatency(loop.TurnTime()-startTime, loop.TurnTime())
+				limiter.observeLatency(loop.TurnTime() - startTime)
 			}
 		}
 	}

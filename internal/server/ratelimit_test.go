@@ -19,12 +19,13 @@ func TestOnlyAStreamIsSlowedBesideALightUser(t *testing.T) {
 			body.Txn.Operations = []kv.Operation{{Kind: kv.OperationPut, Key: "job/key"}}
 			isSampled, err := limiter.admitCommit(policy, codec.Append(nil, &body), now)
 			if isSampled {
-				limiter.observeLatency(latency, now)
+				limiter.observeLatency(latency)
 			} else if err != nil {
 				refusedCount++
 			}
 		}
 		commit(wire.CommitBody{}, time.Millisecond)
+		now += 100 * time.Millisecond
 		for index := range commitCount {
 			if now += interval; index%1000 == 0 {
 				commit(wire.CommitBody{}, 10*time.Millisecond)

@@ -20,8 +20,8 @@ const (
 	maxRateQueueBytes = 4 << 20
 	// rateQueueLinger is how long a user's commits need reservations after the last sign of a limit.
 	rateQueueLinger = time.Second
-	// minReleaseInterval bounds the wakeups of a queue.
-	minReleaseInterval = 500 * time.Microsecond
+	// minReleaseInterval lets every hop handle the released commits in batches.
+	minReleaseInterval = 3 * time.Millisecond
 	reserveTimeout     = time.Second
 	// A long queue releases the commits that are nearest their deadlines. One with less than this part
 	// of its timeout left, up to maxOutcomeTime, fails instead, so that its outcome is known.

@@ -5,8 +5,8 @@ import "time"
 const (
 	// A FairShare decides once in each shareInterval, from one latency in each shareSampleInterval.
 	shareInterval, shareSampleInterval = 10 * time.Millisecond, 250 * time.Microsecond
-	// An interval is slow if more than one in slowSampleDivisor samples exceeds slowLatencyFactor times the usual latency.
-	slowSampleDivisor, slowLatencyFactor = 6, 2
+	// The limits hold the mean latency of an interval at targetSlowdown times the usual one. An interval above that is slow.
+	targetSlowdown = 1.75
 	// shareMemory is how long a light user stays present, and a limit or a heavy user's record stays, after the last interval that showed a need.
 	shareMemory = time.Second
 	// A heavy user has at least minHeavyRate commits a second, half as many as the busiest user, and more than one in maxHeavyCount of all.
@@ -15,9 +15,15 @@ const (
 	freeBurstCount = 1024
 	// maxOccasionalCount occasional commits of a user pass while it stays heavy: four of each of a million ranks.
 	maxOccasionalCount = 4 << 20
-	// These divide the rate at which a user was limited into its first limit, its least one, and the increase in one interval.
-	firstLimitDivisor, minLimitDivisor, limitStepDivisor = 8, 16, 1024
-	limitDecrease                                        = 0.9
+	// These divide the rate at which a user was limited into its first limit and its least one.
+	firstLimitDivisor, minLimitDivisor = 4, 16
+	// An interval changes a limit by limitGain times the latency's relative error, which counts up to maxLatencyError.
+	// So the stalls of a disk, and the light users' own bursts, lower it little.
+	limitGain, maxLatencyError = 0.03, 2
+	// Latencies within usualLatencyMargin count as equal. One that lasts maxStallTime at the least limit becomes the usual one.
+	usualLatencyMargin, maxStallTime = 1.25, 2 * time.Second
+	// A user's meanRate covers about meanIntervalCount intervals.
+	meanIntervalCount = 16
 	// A user is not limited below harmlessHeadroom times its mean rate in about harmlessIntervalCount intervals that were not slow.
 	harmlessHeadroom, harmlessIntervalCount = 1.25, 128
 )
@@ -28,15 +34,15 @@ const (
 // The zero value is ready for use.
 type FairShare struct {
 	// The counts are those since intervalStart.
-	intervalStart          time.Duration
-	counts                 map[uint32]int
-	sampleCount, slowCount int
-	nextSampleTime         time.Duration
+	intervalStart              time.Duration
+	counts                     map[uint32]int
+	sampleCount                int
+	latencySum, nextSampleTime time.Duration
 
 	heavyUsers map[uint32]*heavyUser
 	// lightUsers holds the last two, newest first, because a heavy user itself looks light as it starts.
 	lightUsers [2]lightUser
-	// usualLatency ignores the samples while isDisturbed, which means that a heavy user could be slowed further.
+	// usualLatency follows only clearly lower latencies while isDisturbed, which means that a heavy user could recently be slowed further.
 	usualLatency Median
 	isDisturbed  bool
 }
@@ -51,12 +57,14 @@ type lightUser struct {
 type heavyUser struct {
 	RateLimit
 	// limit is zero while there is none. unlimitedRate preceded it.
-	limit, unlimitedRate float64
-	harmlessRate         float64
+	limit, unlimitedRate   float64
+	meanRate, harmlessRate float64
 	// burstCount is the number of commits above minHeavyRate, up to freeBurstCount.
 	burstCount                 float64
 	occasionalCount            int
 	heavyEndTime, limitEndTime time.Duration
+	// reducibleTime is when limit was last above its least value.
+	reducibleTime time.Duration
 }
 
 // FindLimit returns the user's limit and the interval between its commits, or nil and zero.
@@ -90,20 +98,27 @@ func (f *FairShare) CountCommit(user uint32, now time.Duration) (isSampled bool)
 }
 
 // ObserveLatency takes the time from the admission of a sampled commit to its outcome.
-func (f *FairShare) ObserveLatency(latency, now time.Duration) {
-	if !f.isDisturbed {
+func (f *FairShare) ObserveLatency(latency time.Duration) {
+	f.sampleCount, f.latencySum = f.sampleCount+1, f.latencySum+latency
+}
+
+// measureSlowdown returns the interval's mean latency as a multiple of the usual one, or zero without a sample.
+func (f *FairShare) measureSlowdown(now time.Duration) float64 {
+	if f.sampleCount == 0 {
+		return 0
+	}
+	latency := f.latencySum / time.Duration(f.sampleCount)
+	// The busiest user of a store is heavy at any rate above minHeavyRate, and the usual latency may date from a stall.
+	if !f.isDisturbed || usualLatencyMargin*float64(latency) < float64(f.usualLatency.value) {
 		f.usualLatency.Observe(latency, now)
 	}
-	f.sampleCount++
-	if latency > slowLatencyFactor*f.usualLatency.value {
-		f.slowCount++
-	}
+	return float64(latency) / float64(max(f.usualLatency.value, 1))
 }
 
 func (f *FairShare) finishInterval(now time.Duration) {
 	seconds := (now - f.intervalStart).Seconds()
 	heavyDemand, lightDemand := f.classifyUsers(seconds, now)
-	isSlow := slowSampleDivisor*f.slowCount > f.sampleCount
+	slowdown := f.measureSlowdown(now)
 	f.isDisturbed = false
 	for user, heavy := range f.heavyUsers {
 		rate, lightEndTime := float64(f.counts[user])/seconds, f.lightUsers[0].endTime
@@ -111,6 +126,7 @@ func (f *FairShare) finishInterval(now time.Duration) {
 			lightEndTime = f.lightUsers[1].endTime
 		}
 		heavy.burstCount = min(max(heavy.burstCount+(rate-minHeavyRate)*seconds, 0), freeBurstCount)
+		heavy.meanRate += (rate - heavy.meanRate) / meanIntervalCount
 		switch {
 		case now >= heavy.heavyEndTime:
 			delete(f.heavyUsers, user)
@@ -118,16 +134,16 @@ func (f *FairShare) finishInterval(now time.Duration) {
 			heavy.limit = 0
 		case f.sampleCount == 0:
 		case heavy.limit > 0:
-			heavy.adaptLimit(rate, isSlow, now)
-		case !isSlow:
+			heavy.adaptLimit(rate, slowdown, now)
+		case slowdown <= targetSlowdown:
 			heavy.harmlessRate += (rate - heavy.harmlessRate) / harmlessIntervalCount
 		case now < lightEndTime && heavy.burstCount == freeBurstCount && heavy.heavyEndTime == now+shareMemory && heavyDemand >= 2*lightDemand:
 			heavy.startLimit(rate, now)
 		}
-		f.isDisturbed = f.isDisturbed || heavy.burstCount == freeBurstCount && heavy.limit == 0 || heavy.limit > heavy.getMinLimit()
+		f.isDisturbed = f.isDisturbed || heavy.burstCount == freeBurstCount && heavy.limit == 0 || heavy.limit > 0 && now < heavy.reducibleTime+maxStallTime
 	}
 	clear(f.counts)
-	f.intervalStart, f.sampleCount, f.slowCount = now, 0, 0
+	f.intervalStart, f.sampleCount, f.latencySum = now, 0, 0
 }
 
 // classifyUsers records the heavy and light users of the interval, and returns the total demand of the heavy ones and of all others.
@@ -149,7 +165,7 @@ func (f *FairShare) classifyUsers(seconds float64, now time.Duration) (heavyDema
 				f.heavyUsers[user] = &heavyUser{}
 			}
 			f.heavyUsers[user].heavyEndTime, heavyDemand = now+shareMemory, heavyDemand+demand
-		} else if heavy := f.heavyUsers[user]; heavy == nil || heavy.burstCount < freeBurstCount { // or else it has merely stalled
+		} else if heavy := f.heavyUsers[user]; heavy == nil || !heavy.hasStalled(topDemand) {
 			if f.lightUsers[0].user != user {
 				f.lightUsers[1] = f.lightUsers[0]
 			}
@@ -159,23 +175,33 @@ func (f *FairShare) classifyUsers(seconds float64, now time.Duration) (heavyDema
 	return heavyDemand, totalDemand - heavyDemand
 }
 
+// hasStalled takes a user that is not heavy in an interval. It reports whether its recent rate would be.
+func (h *heavyUser) hasStalled(topDemand int) bool {
+	return h.burstCount == freeBurstCount && 2*max(h.meanRate, h.unlimitedRate) >= float64(topDemand)
+}
+
 func (h *heavyUser) getMinLimit() float64 {
 	return max(h.unlimitedRate/minLimitDivisor, harmlessHeadroom*h.harmlessRate)
 }
 
 // startLimit leaves no burst, so that every broker learns of the limit at once.
 func (h *heavyUser) startLimit(rate float64, now time.Duration) {
-	h.unlimitedRate, h.limitEndTime, h.admitTime = rate, now+shareMemory, now+RateBurst
+	h.unlimitedRate, h.limitEndTime, h.admitTime, h.reducibleTime = rate, now+shareMemory, now+RateBurst, now
 	h.limit = max(rate/firstLimitDivisor, h.getMinLimit())
 }
 
-func (h *heavyUser) adaptLimit(rate float64, isSlow bool, now time.Duration) {
+func (h *heavyUser) adaptLimit(rate, slowdown float64, now time.Duration) {
 	if rate > h.limit*3/4 {
 		h.limitEndTime = now + shareMemory
 	}
-	if isSlow {
-		h.limit = max(h.limit*limitDecrease, h.getMinLimit())
-	} else if rate > h.limit/2 {
-		h.limit += max(h.unlimitedRate, h.limit) / limitStepDivisor
+	latencyError := slowdown/targetSlowdown - 1
+	if h.limit <= h.getMinLimit() {
+		// The user is not the cause, so the limit stays until the latency has become the usual one.
+		latencyError = slowdown/usualLatencyMargin - 1
+	} else {
+		h.reducibleTime = now
+	}
+	if latencyError > 0 || rate > h.limit/2 {
+		h.limit = max(h.limit*(1-limitGain*min(latencyError, maxLatencyError)), h.getMinLimit())
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// sharedStore is a store whose latency rises from 1 ms to 10 ms above harmlessRate, and that commits at most 100,000 a second.
+// sharedStore is a queue with a latency of 1 ms to 10 ms, which is targetSlowdown ms at harmlessRate.
 type sharedStore struct {
 	share        FairShare
 	now          time.Duration
@@ -14,7 +14,7 @@ type sharedStore struct {
 	extraLatency time.Duration
 }
 
-// runLoad offers rates, by user, for duration. It returns the admitted rates, and the milliseconds that were above harmlessRate.
+// runLoad offers rates, by user, for duration. It returns the admitted rates, and the milliseconds in which the load raised the latency over 2.5 times.
 func (s *sharedStore) runLoad(duration time.Duration, rates ...int) (admitted []int, slowCount int) {
 	const step = time.Millisecond
 	admitted = make([]int, len(rates))
@@ -34,12 +34,13 @@ func (s *sharedStore) runLoad(duration time.Duration, rates ...int) (admitted []
 				count, admitted[user] = count+1, admitted[user]+1
 			}
 		}
-		latency := time.Millisecond + s.extraLatency
-		if count*1000 > s.harmlessRate {
-			latency, slowCount = 10*latency, slowCount+1
+		utilization := (1 - 1/targetSlowdown) * float64(count*1000) / float64(s.harmlessRate)
+		latency := time.Duration(float64(time.Millisecond+s.extraLatency) / max(1-utilization, 0.1))
+		if utilization > 0.6 {
+			slowCount++
 		}
 		for range sampleCount {
-			s.share.ObserveLatency(latency, s.now)
+			s.share.ObserveLatency(latency)
 		}
 	}
 	for user := range admitted {
@@ -89,6 +90,38 @@ func TestFairShareFollowsTheLightUser(t *testing.T) {
 		if _, slowCount := s.runLoad(time.Second, 100_000, 1000); slowCount > 50 {
 			t.Errorf("%d ms of a light user's first second were slow", slowCount)
 		}
+	}
+}
+
+// The first user counts as heavy until the second starts, and its first commits are slow.
+func TestFairShareProtectsABusyUserFromABusierOne(t *testing.T) {
+	s := &sharedStore{harmlessRate: 30_000, extraLatency: 10 * time.Millisecond}
+	s.runLoad(500*time.Millisecond, 10_000)
+	s.extraLatency = 0
+	s.runLoad(3*time.Second, 10_000)
+	if admitted, slowCount := s.runLoad(3*time.Second, 10_000, 100_000); slowCount > 400 || admitted[0] != 10_000 {
+		t.Errorf("%d of 3,000 ms were slow at rates of %d, expected few, and the first user's whole rate", slowCount, admitted)
+	}
+}
+
+func TestFairShareKeepsItsLimitThroughStalls(t *testing.T) {
+	s := &sharedStore{harmlessRate: 30_000}
+	s.runLoad(time.Second, 1000)
+	var admitted []int
+	for range 20 {
+		s.extraLatency = 20 * time.Millisecond
+		s.runLoad(20*time.Millisecond, 100_000, 1000)
+		s.extraLatency = 0
+		admitted, _ = s.runLoad(480*time.Millisecond, 100_000, 1000)
+	}
+	if admitted[0] < s.harmlessRate*2/3 {
+		t.Errorf("the heavy user was admitted at %d a second, expected about %d", admitted[0], s.harmlessRate)
+	}
+	s.extraLatency = 20 * time.Millisecond
+	s.runLoad(time.Second, 100_000, 1000)
+	s.extraLatency = 0
+	if _, slowCount := s.runLoad(10*time.Second, 100_000, 1000); slowCount > 500 {
+		t.Errorf("%d of 10,000 ms after a long stall were slow, expected few", slowCount)
 	}
 }
 
