@@ -4,6 +4,7 @@ package loadsim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,6 +40,18 @@ func TestStallOfLeaderBesideLaggingFollower(t *testing.T) {
 	r.expectLatency("recovered", 1.5)
 }
 
+// measureMedianPeriod returns each latency's median over five periods. On a link that is 83% full, the p99 of one period varies by half.
+func (r *run) measureMedianPeriod(name string) latencies {
+	const periodCount = 5
+	var handoffP50s, handoffP99s, readP99s []time.Duration
+	for range periodCount {
+		measured := r.measurePeriod(name, measuredTime)
+		handoffP50s, handoffP99s, readP99s = append(handoffP50s, measured.handoffP50), append(handoffP99s, measured.handoffP99), append(readP99s, measured.readP99)
+	}
+	findMedian := func(values []time.Duration) time.Duration { return slices.Sorted(slices.Values(values))[periodCount/2] }
+	return latencies{findMedian(handoffP50s), findMedian(handoffP99s), findMedian(readP99s)}
+}
+
 func TestFollowersCatchUpWithSpareBandwidth(t *testing.T) {
 	const pause, minUtilization = 2 * time.Second, 0.8
 	for _, factor := range []float64{1.2, 2} {
@@ -49,12 +62,13 @@ func TestFollowersCatchUpWithSpareBandwidth(t *testing.T) {
 			for _, n := range r.Members {
 				n.Machine.BytesPerSecond = leader.Machine.BytesPerSecond
 			}
-			r.measurePeriod("limited", measuredTime)
+			r.healthy = r.measureMedianPeriod("limited")
 			r.pauseNodes(pause, r.listMinority()...)
 			// The paused followers lack half of the leader's output.
 			r.expectCatchUp(time.Duration(float64(pause/2) / (factor - 1) / minUtilization))
 			r.Run(time.Second)
 			r.expectLatency("recovered", 1.5)
+			r.expectAtMost("later", r.measureMedianPeriod("later"), 1.2)
 			r.expectNoElection()
 		})
 	}

@@ -94,7 +94,11 @@ func (r *run) measurePeriod(name string, duration time.Duration) latencies {
 // expectLatency fails the test if a p99 of the next period exceeds factor times the healthy one.
 func (r *run) expectLatency(name string, factor float64) {
 	r.t.Helper()
-	measured := r.measurePeriod(name, measuredTime)
+	r.expectAtMost(name, r.measurePeriod(name, measuredTime), factor)
+}
+
+func (r *run) expectAtMost(name string, measured latencies, factor float64) {
+	r.t.Helper()
 	if float64(measured.handoffP99) > factor*float64(r.healthy.handoffP99) || float64(measured.readP99) > factor*float64(r.healthy.readP99) {
 		r.t.Errorf("%s: handoff and read p99 are %v and %v, expected at most %g times %v and %v",
 			name, measured.handoffP99, measured.readP99, factor, r.healthy.handoffP99, r.healthy.readP99)
