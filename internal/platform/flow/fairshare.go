@@ -6,7 +6,7 @@ const (
 	// A FairShare decides once in each shareInterval, from one latency in each shareSampleInterval.
 	shareInterval, shareSampleInterval = 10 * time.Millisecond, 250 * time.Microsecond
 	// The limits hold the mean latency of an interval at targetSlowdown times the usual one. An interval above that is slow.
-	targetSlowdown = 1.75
+	targetSlowdown = 1.4
 	// shareMemory is how long a light user stays present, and a limit or a heavy user's record stays, after the last interval that showed a need.
 	shareMemory = time.Second
 	// A heavy user has at least minHeavyRate commits a second, half as many as the busiest user, and more than one in maxHeavyCount of all.
