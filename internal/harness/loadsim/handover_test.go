@@ -3,8 +3,12 @@
 package loadsim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"holloway.example/rootcast/internal/member"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // expectProgress runs the cluster for 5 s, in which observer must apply a commit in each maxPause.
@@ -32,6 +36,28 @@ func TestHandoverDoesNotWaitForLaggingFollower(t *testing.T) {
 	r.expectProgress(r.ListFollowers()[1], 200*time.Millisecond)
 	if leader.Health.IsLeader {
 		t.Error("the slow leader did not hand over")
+	}
+}
+
+// slowBuilder is a member.Observer that lengthens each build of the tree.
+type slowBuilder struct{ cluster *Cluster }
+
+func (b slowBuilder) Applied(*statemachine.Update) { b.cluster.AddWorkTime(300 * time.Millisecond) }
+
+func (slowBuilder) HealthChanged(member.Health) {}
+
+// Such a follower acknowledges the log at once. As the leader, it would answer no commit before it had applied its backlog.
+func TestNoSuccessorLagsInApply(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	leader, lagging := r.FindLeader(), r.listMinority()
+	for _, n := range lagging {
+		n.Replica.Subscribe(slowBuilder{r.Cluster})
+	}
+	r.Run(time.Second)
+	Slowdowns["delay"](r.Cluster, leader)
+	r.RunUntil(reactionTime, func() bool { return !leader.Health.IsLeader && r.FindLeader() != nil })
+	if successor := r.FindLeader(); successor == nil || successor == leader || slices.Contains(lagging, successor) {
+		t.Errorf("the members have the relays %s, expected a new leader that is not among the first %d followers", r.DescribeMembers(), len(lagging))
 	}
 }
 

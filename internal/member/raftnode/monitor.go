@@ -135,8 +135,9 @@ func (m *leaderMonitor) sendEchoes() {
 func (m *leaderMonitor) handleEcho(inbound *peernet.Inbound, message *echoMessage) {
 	state := m.peers.Get(inbound.Peer)
 	state.received, state.receiveTick = *message, m.TickCount
-	// Packet loss delays too few replies to show in their latency.
-	if !m.Loop.IsLosingPackets() {
+	// Packet loss delays too few replies to show in their latency. Nor does a backlog of apply, which would delay all commits of a successor.
+	isApplyLate := !m.IsLeader() && m.applied.Snapshot.Index < m.congestionWindow.lagIndex
+	if !m.Loop.IsLosingPackets() && !isApplyLate {
 		inbound.Peer.Bulk.SendMessage(peernet.FrameEchoReply, &echoMessage{round: message.round})
 	}
 }
