@@ -20,7 +20,10 @@ const (
 	suspectRoundInterval = 20 * time.Millisecond
 	// A relay needs no further rounds to leave a follower that has lost them and sent nothing for stallTimeout.
 	stallTimeout = 150 * time.Millisecond
-	// The children of a slow follower leave at random times between these. Few gains are decisive before minMoveDelay.
+	// A follower is unsteady for recentMoveTime after the broker left it, and while its score has minUnsteadyRounds late rounds.
+	recentMoveTime, minUnsteadyRounds = 8 * time.Second, 6
+	// The children of a slow follower leave at random times between these, or by half of the second if all others are steady.
+	// Few gains are decisive before minMoveDelay.
 	minMoveDelay, maxMoveDelay = 400 * time.Millisecond, 2200 * time.Millisecond
 	// lateLinkLatency is the least timeout of a probe to the parent relay, which refuses it if its own parent link has that latency.
 	lateLinkLatency = 500 * time.Millisecond
@@ -230,7 +233,7 @@ func (s *standbySet) finishRound() {
 		bestGain = max(bestGain, candidate.gain)
 	}
 	if isFirstRound && bestGain > 0 {
-		s.moveDelay = s.drawMoveDelay()
+		s.moveDelay = s.drawMoveDelay(parent, now)
 	}
 	switch {
 	case bestGain == 0:
@@ -243,14 +246,29 @@ func (s *standbySet) finishRound() {
 	}
 }
 
-// drawMoveDelay lets the later children of a follower see the effect of the first moves. All would otherwise
-// leave together and overload the few other followers, whose children would do the same. A relay's leaves spread over all relays.
-func (s *standbySet) drawMoveDelay() time.Duration {
+// drawMoveDelay lets the later children of a follower see the effect of the first moves. All would otherwise leave
+// together and overload the few other followers, whose children would do the same. A relay's leaves spread over all relays.
+func (s *standbySet) drawMoveDelay(parent *Link, now time.Duration) time.Duration {
 	count := s.config.MemberChildCount
-	if s.config.Parents[0].IsRelay || count < 2 {
+	if parent.IsToRelay() || count < 2 {
 		return 0
 	}
-	return minMoveDelay + (maxMoveDelay-minMoveDelay)*time.Duration(s.config.Random.IntN(count))/time.Duration(count)
+	maxDelay := maxMoveDelay
+	if s.areAlternativesSteady(parent, now) {
+		maxDelay /= 2
+	}
+	return minMoveDelay + (maxDelay-minMoveDelay)*time.Duration(s.config.Random.IntN(count))/time.Duration(count)
+}
+
+// areAlternativesSteady reports whether none has lately been slow, which is the only sign of their spare capacity.
+func (s *standbySet) areAlternativesSteady(parent *Link, now time.Duration) bool {
+	for index, candidate := range s.standbys {
+		isAlternative := index != parent.parentIndex && s.isCompared(index)
+		if candidate.leaveTime != 0 && now-candidate.leaveTime < recentMoveTime || isAlternative && candidate.score.CountLateRounds() >= minUnsteadyRounds {
+			return false
+		}
+	}
+	return true
 }
 
 // selectFasterParent returns the index of an alternative with more than minGain, of which there must be one. It takes
