@@ -2,9 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
+	"time"
 
 	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/client/retry"
 	"holloway.example/rootcast/internal/model/kv"
 )
 
@@ -66,10 +70,20 @@ func yieldChanges[Element WatchBatch | Entry](
 	ctx context.Context, readNext func(context.Context) (Element, bool, error), yield func(Element, error) bool, err error,
 ) {
 	var element, zero Element
-	for hasContent := false; err == nil; element, hasContent, err = readNext(ctx) {
-		if hasContent && !yield(element, nil) {
-			return
+	deadline, hasDeadline := ctx.Deadline()
+	isIdleAtDeadline := false
+	for err == nil {
+		var hasContent bool
+		if element, hasContent, err = readNext(ctx); err == nil {
+			if hasContent && !yield(element, nil) {
+				return
+			}
+			isIdleAtDeadline = !hasContent && hasDeadline && time.Until(deadline) <= retry.MaxReplyMargin
 		}
+	}
+	// The polls get shorter until the deadline interrupts one. That is no failure of a broker which answered the previous one.
+	if isIdleAtDeadline && errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w (%w)", kv.Errorf(kv.CodeNotFresh, "the broker reported no further change"), context.DeadlineExceeded)
 	}
 	yield(zero, err)
 }

@@ -383,3 +383,23 @@ func tryRootcast(ctx context.Context, t *testing.T, arguments ...string) error {
 	}
 	return nil
 }
+
+func TestTimeoutOfIdleStreamIsNoFailureOfTheBroker(t *testing.T) {
+	f := startFixture(t, describeSmallTree())
+	f.putValue(f.openSession(1), "log", "abc")
+	for _, arguments := range [][]string{{"watch", "log"}, {"get", "log", "--follow"}} {
+		argv := slices.Concat([]string{"rootcast"}, arguments, []string{"--timeout=3s"})
+		// On a busy machine, the broker's last reply can miss the timeout.
+		waitUntil(f.Ctx, t, func() error {
+			idle := f.startProgram(1, argv...)
+			if idle.requireExit(75); !strings.Contains(idle.getOutput(), "the broker reported no further change") {
+				return fmt.Errorf("%q printed %q", arguments, idle.getOutput())
+			}
+			return nil
+		})
+
+		stream := f.startProgram(1, argv...)
+		stream.waitForOutput("abc")
+		f.runWithPausedBroker(func() { stream.requireExit(75, "no reply from endpoint") })
+	}
+}
