@@ -141,24 +141,39 @@ func formatSlowMembers(members []kv.MemberStatus) string {
 	return lines.String()
 }
 
+// formatRecovery returns tab-separated lines on the members that a recovery awaits, and on those that hold other stores.
+func formatRecovery(status kv.Status) string {
+	var text, storeLines string
+	awaited, replacedCount, generation := slices.Clone(status.AwaitedMembers), 0, status.FindCurrentGeneration()
+	for _, member := range status.Members {
+		if member.Role == kv.RoleRecovering && member.LogEnd.StoreID != "" && member.LogEnd.Generation < generation {
+			replacedCount++
+			storeLines += fmt.Sprintf("replaced store\t%s holds store %s of generation %d, below %d\n", member.Name, member.LogEnd.StoreID, member.LogEnd.Generation, generation)
+			// The member that answered names itself if its store was replaced, although no recovery needs it.
+			if member.LogEnd.StoreID == status.StoreID && slices.Equal(awaited, []string{member.Name}) {
+				awaited = nil
+			}
+		} else if member.OtherStoreID != "" {
+			storeLines += fmt.Sprintf("other store\t%s holds store %s\n", member.Name, member.OtherStoreID)
+		}
+	}
+	if len(awaited) > 0 {
+		text = "recovery awaits\t" + strings.Join(awaited, ", ") + "\n"
+	}
+	voters := slices.DeleteFunc(slices.Clone(status.Members), func(member kv.MemberStatus) bool { return !member.IsVoter })
+	if replacedCount > 0 && replacedCount == len(status.Members) {
+		text += "next step\tstart the members of the current store, or run \"rootcast member force-recover\" to give it up\n"
+	} else if len(voters) == 1 && slices.Equal(status.AwaitedMembers, []string{voters[0].Name}) {
+		text += "next step\trun \"rootcast member force-recover\"\n"
+	}
+	return text + storeLines
+}
+
 func printStatusTable(output io.Writer, status statusOutput) error {
 	text := fmt.Sprintf("store\t%s\nversion\t%d\nroot hash\t%s\nkeys\t%d\n", status.StoreID, status.Version, status.RootHash, status.KeyCount)
 	text += fmt.Sprintf("feature level\t%d\n", max(status.FeatureLevel, 1))
 	text += formatMemory(status.Memory)
-	if len(status.AwaitedMembers) > 0 {
-		text += "recovery awaits\t" + strings.Join(status.AwaitedMembers, ", ") + "\n"
-	}
-	voters := slices.DeleteFunc(slices.Clone(status.Members), func(member kv.MemberStatus) bool { return !member.IsVoter })
-	if len(voters) == 1 && slices.Equal(status.AwaitedMembers, []string{voters[0].Name}) {
-		text += "next step\trun \"rootcast member force-recover\"\n"
-	}
-	for _, member := range status.Members {
-		if generation := status.FindCurrentGeneration(); member.Role == kv.RoleRecovering && member.LogEnd.StoreID != "" && member.LogEnd.Generation < generation {
-			text += fmt.Sprintf("replaced store\t%s holds store %s of generation %d, below %d\n", member.Name, member.LogEnd.StoreID, member.LogEnd.Generation, generation)
-		} else if member.OtherStoreID != "" {
-			text += fmt.Sprintf("other store\t%s holds store %s\n", member.Name, member.OtherStoreID)
-		}
-	}
+	text += formatRecovery(status.Status)
 	text += formatSlowMembers(status.Members)
 	text += "\nMEMBER\tROLE\tVERSION\tROOT HASH\tVOTER\tADDRESS\n"
 	for _, member := range status.Members {

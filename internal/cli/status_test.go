@@ -25,6 +25,31 @@ func TestMissingLeaderIsRetryableError(t *testing.T) {
 	}
 }
 
+func TestRecoveryDoesNotAwaitMemberOfReplacedStore(t *testing.T) {
+	describeMember := func(name, store string, generation uint64) kv.MemberStatus {
+		member := kv.MemberStatus{Name: name, Role: kv.RoleRecovering, IsVoter: name != "spare", CurrentGeneration: 2}
+		member.LogEnd.StoreID, member.LogEnd.Generation = store, generation
+		return member
+	}
+	for name, test := range map[string]struct {
+		answeringStore, voterStore string
+		voterGeneration            uint64
+		isAwaited, hasNextStep     bool
+	}{
+		"undone restore":                {"old", "old", 1, false, true},
+		"answer from a replaced store":  {"old", "new", 2, false, false},
+		"answer from the current store": {"new", "new", 2, true, false},
+	} {
+		text := formatRecovery(kv.Status{StoreID: test.answeringStore, AwaitedMembers: []string{"spare"}, Members: []kv.MemberStatus{
+			describeMember("kv1", test.voterStore, test.voterGeneration), describeMember("kv2", test.voterStore, test.voterGeneration), describeMember("spare", "old", 1),
+		}})
+		if strings.Contains(text, "recovery awaits") != test.isAwaited || strings.Contains(text, "force-recover") != test.hasNextStep ||
+			!strings.Contains(text, "replaced store\tspare") {
+			t.Errorf("%s: status prints %q, expected %+v", name, text, test)
+		}
+	}
+}
+
 func TestManualListsEveryStatusField(t *testing.T) {
 	page, err := os.ReadFile("../../docs/monitoring.md")
 	testcluster.RequireNoError(t, err)
