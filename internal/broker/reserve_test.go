@@ -80,50 +80,76 @@ func TestCommitKeepsItsBodyUntilItsReservation(t *testing.T) {
 	}
 }
 
-// Each leaf has one caller, which repeats a refused commit until its timeout, and then starts another.
+// countLimitedCommits returns the successful commits of one caller for each timeout, under a grant's rate.
+// Each caller has its own leaf. It repeats a refused commit until its timeout, and starts another after pause.
+func countLimitedCommits(t *testing.T, rate uint32, timeouts []time.Duration, pause, duration time.Duration) (counts []int, totalCount int) {
+	const retryDelay = 100 * time.Millisecond
+	w, member, _ := startGrantedChain(t, broker.Config{})
+	limited := writableGrant
+	limited.Rate, member.answersCommits = rate, true
+	member.setGrants(limited)
+	type caller struct {
+		*testClient
+		openID             uint64
+		sendTime, deadline time.Duration
+	}
+	var callers []*caller
+	for index := range timeouts {
+		name := fmt.Sprint("leaf", index)
+		w.startBroker(name, broker.Config{}, "relay")
+		c := w.dial(name, event.Peer{Role: event.RoleLocal, UID: testUser})
+		c.conn.Send(c.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
+		callers = append(callers, &caller{testClient: c})
+	}
+	for index, c := range callers {
+		c.sendTime = w.Now() + pause*time.Duration(index)/time.Duration(len(callers))
+	}
+	counts = make([]int, len(callers))
+	for endTime := w.Now() + duration; w.Now() < endTime; w.Run(time.Millisecond) {
+		for index, c := range callers {
+			if c.frames[c.openID] != nil && c.openID != 0 {
+				if err := c.receive(c.openID, &wire.CommitReply{}); err == nil {
+					c.deadline = w.Now()
+					counts[index]++
+				}
+				if c.openID, c.sendTime = 0, w.Now()+retryDelay; c.sendTime >= c.deadline {
+					c.sendTime = c.deadline + pause
+				}
+			}
+			if c.openID != 0 || w.Now() < c.sendTime {
+				continue
+			}
+			if w.Now() >= c.deadline {
+				c.deadline = w.Now() + timeouts[index]
+			}
+			commit := buildWrite(kv.OperationPut, fmt.Sprint("own/", index, "/", c.lastID))
+			commit.Timeout = c.deadline - w.Now()
+			c.openID = c.send(commit)
+		}
+	}
+	return counts, member.commitCount
+}
+
 func TestManyBrokersGetTheWholeOfALowRate(t *testing.T) {
-	const rate, leafCount, duration, retryDelay = 4, 8, 30 * time.Second, 100 * time.Millisecond
-	for _, timeout := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second, 10 * time.Second} {
-		w, member, _ := startGrantedChain(t, broker.Config{})
-		limited := writableGrant
-		limited.Rate, member.answersCommits = rate, true
-		member.setGrants(limited)
-		type caller struct {
-			*testClient
-			openID             uint64
-			sendTime, deadline time.Duration
-		}
-		var callers []*caller
-		for index := range leafCount {
-			name := fmt.Sprint("leaf", index)
-			w.startBroker(name, broker.Config{}, "relay")
-			c := w.dial(name, event.Peer{Role: event.RoleLocal, UID: testUser})
-			c.conn.Send(c.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
-			callers = append(callers, &caller{testClient: c})
-		}
-		for endTime := w.Now() + duration; w.Now() < endTime; w.Run(time.Millisecond) {
-			for index, c := range callers {
-				if c.frames[c.openID] != nil && c.openID != 0 {
-					if err := c.receive(c.openID, &wire.CommitReply{}); err == nil {
-						c.deadline = 0
-					} else {
-						c.sendTime = min(w.Now()+retryDelay, c.deadline)
-					}
-					c.openID = 0
-				}
-				if c.openID != 0 || w.Now() < c.sendTime {
-					continue
-				}
-				if w.Now() >= c.deadline {
-					c.deadline = w.Now() + timeout
-				}
-				commit := buildWrite(kv.OperationPut, fmt.Sprint("own/", index, "/", c.lastID))
-				commit.Timeout = c.deadline - w.Now()
-				c.openID = c.send(commit)
+	const rate, duration = 4, 30 * time.Second
+	// A caller with a pause leaves a reservation after its timeout unused.
+	for pause, leafCount := range map[time.Duration]int{0: 8, 2 * time.Second: 32} {
+		for _, timeout := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second, 2 * time.Second, 10 * time.Second} {
+			_, count := countLimitedCommits(t, rate, slices.Repeat([]time.Duration{timeout}, leafCount), pause, duration)
+			if expected := int(rate * duration / time.Second); count < expected*9/10 {
+				t.Errorf("with a timeout of %s and a pause of %s, %d commits were admitted, expected about %d", timeout, pause, count, expected)
 			}
 		}
-		if expected := int(rate * duration / time.Second); member.commitCount < expected*9/10 {
-			t.Errorf("with a timeout of %s, %d commits were admitted, expected about %d", timeout, member.commitCount, expected)
+	}
+}
+
+// The other brokers keep the rate reserved for longer than the first caller's timeout.
+func TestCallerWithShortTimeoutDoesNotStarve(t *testing.T) {
+	const duration, longTimeout = 30 * time.Second, 10 * time.Second
+	for rate, timeout := range map[uint32]time.Duration{4: time.Second, 10: 300 * time.Millisecond, 50: 50 * time.Millisecond} {
+		counts, totalCount := countLimitedCommits(t, rate, []time.Duration{timeout, longTimeout, longTimeout, longTimeout, longTimeout, longTimeout}, 0, duration)
+		if counts[0] < counts[1]/4 || totalCount < int(rate)*int(duration/time.Second)*9/10 {
+			t.Errorf("at a rate of %d, the callers made %v commits: expected the whole rate, and a share for the first, whose timeout is %s", rate, counts, timeout)
 		}
 	}
 }

@@ -72,9 +72,9 @@ type rateQueue struct {
 	prefixes             []string  // wire.Reserve.Prefixes
 	commits              list.List // of *queuedCommit
 	callCount, byteCount int
-	// lastSendTime is the latest that a commit in the queue has had.
-	lastSendTime time.Duration
-	timer        event.Timer
+	// demandEndTime is the latest time at which the queue is expected to have a commit to send.
+	startTime, demandEndTime time.Duration
+	timer                    event.Timer
 	// next is requested once current has started, and not before requestTime.
 	current, next          reservation
 	isRequestOpen          bool
@@ -85,6 +85,14 @@ type rateQueue struct {
 type reservation struct {
 	count              int
 	sendTime, interval time.Duration
+}
+
+// computeEndTime returns when the turn of the remaining calls ends, or zero without any.
+func (r reservation) computeEndTime() time.Duration {
+	if r.count == 0 {
+		return 0
+	}
+	return r.sendTime + time.Duration(r.count)*r.interval
 }
 
 // queuedCommit is the Request.queue of its request.
@@ -141,12 +149,18 @@ func (t *rateTable) enqueueCommit(r *Request, message *wire.Commit, resume func(
 	added := &queuedCommit{queue: t.queues[key], request: r, callCount: wire.MeasureCommit(message.Body).CallCount, resume: resume}
 	added.byteCount = min(len(message.Body), wire.MaxSmallCommitBytes) + requestOverheadBytes
 	added.lastSendTime = r.deadline - min(message.Timeout/outcomeTimeDivisor, maxOutcomeTime)
+	now := t.loop.TurnTime()
 	if added.queue == nil {
-		added.queue = &rateQueue{table: t, key: key, prefixes: prefixes}
+		added.queue = &rateQueue{table: t, key: key, prefixes: prefixes, startTime: now}
 		added.queue.timer, t.queues[key] = t.loop.NewTimer(added.queue.releaseCommits), added.queue
-		added.queue.timer.Reset(0)
 	}
 	queue := added.queue
+	if queue.commits.Len() == 0 {
+		queue.timer.Reset(0)
+		if queue.current.computeEndTime() <= now {
+			queue.current = reservation{}
+		}
+	}
 	if !isWithinShare(queue.byteCount, t.queueBytes, maxRateQueueBytes) {
 		r.Fail(kv.Errorf(kv.CodeOverloaded, "%d commits of user %d already wait for its rate limit", queue.commits.Len(), key.user))
 		return
@@ -157,7 +171,8 @@ func (t *rateTable) enqueueCommit(r *Request, message *wire.Commit, resume func(
 	}
 	r.enterStage(stageQueue)
 	added.element, r.queue = queue.commits.PushBack(added), added
-	queue.lastSendTime = max(queue.lastSendTime, added.lastSendTime)
+	// Commits that have kept arriving are expected to do so for as long again. Otherwise queues with longer timeouts would reserve the whole rate.
+	queue.demandEndTime = max(queue.demandEndTime, added.lastSendTime, now+(now-queue.startTime))
 	added.addToTotals(1)
 }
 
@@ -191,6 +206,11 @@ func (c *queuedCommit) describeTimeout() error {
 		c.queue.commits.Len(), c.queue.key.user)
 }
 
+func (q *rateQueue) getFirst() *queuedCommit {
+	first, _ := q.commits.Front().Value.(*queuedCommit)
+	return first
+}
+
 // releaseCommits sends the commits that are due, and then waits, reserves more, or removes the queue.
 func (q *rateQueue) releaseCommits() {
 	t, now := q.table, q.table.loop.Now()
@@ -198,13 +218,13 @@ func (q *rateQueue) releaseCommits() {
 		if q.current.count == 0 && q.next.count > 0 {
 			q.current, q.next, q.requestTime = q.next, reservation{}, q.next.sendTime
 		}
-		if q.current.count == 0 || q.current.sendTime > now {
-			break
-		}
-		first, _ := q.commits.Front().Value.(*queuedCommit)
-		if now > first.lastSendTime {
+		first := q.getFirst()
+		if q.current.count > 0 && now > first.lastSendTime {
 			first.request.Fail(first.describeTimeout())
 			continue
+		}
+		if q.current.count == 0 || q.current.sendTime > now {
+			break
 		}
 		count := min(first.callCount, q.current.count)
 		q.current.count, q.current.sendTime = q.current.count-count, q.current.sendTime+time.Duration(count)*q.current.interval
@@ -212,10 +232,13 @@ func (q *rateQueue) releaseCommits() {
 		first.resume()
 	}
 	q.timer.Stop()
-	switch {
+	switch endTime := max(q.current.computeEndTime(), q.next.computeEndTime()); {
 	case q.commits.Len() > 0 && q.current.count > 0:
-		q.timer.Reset(max(q.current.sendTime-now, minReleaseInterval))
+		// If the first commit fails earlier, its caller's next one can use the reservation in time.
+		q.timer.Reset(max(min(q.current.sendTime, q.getFirst().lastSendTime)-now, minReleaseInterval))
 	case q.isRequestOpen:
+	case q.commits.Len() == 0 && now < endTime:
+		q.timer.Reset(endTime - now) // The caller of a commit that has just failed may send another.
 	case q.commits.Len() == 0:
 		delete(t.queues, q.key)
 	case now < q.requestTime:
@@ -225,7 +248,7 @@ func (q *rateQueue) releaseCommits() {
 		q.isRequestOpen, q.requestTime = true, now
 		t.reserver.Reserve(&wire.Reserve{
 			Timeout: reserveTimeout, User: q.key.user, Prefixes: q.prefixes, Count: uint32(count), IsLarge: q.key.isLarge,
-			RoundTrip: q.roundTrip, MaxDelay: max(q.lastSendTime-now-q.roundTrip, 0),
+			RoundTrip: q.roundTrip, MaxDelay: max(q.demandEndTime-now-q.roundTrip, 0),
 		}, q.adoptReservation)
 	}
 }
