@@ -56,7 +56,8 @@ func (c *Cluster) publishAddresses(rankCount int) (version uint64) {
 }
 
 // readAddresses runs the reads that follow the barrier's release, and returns when the last one is answered.
-func (c *Cluster) readAddresses(size exchangeSize, version uint64) {
+// wideDurations holds the time of each leaf's wide reads.
+func (c *Cluster) readAddresses(size exchangeSize, version uint64) (wideDurations []time.Duration) {
 	openCount := 0
 	readKeys := func(reader *client, keys [][]byte, done func()) {
 		openCount++
@@ -66,10 +67,12 @@ func (c *Cluster) readAddresses(size exchangeSize, version uint64) {
 			done()
 		})
 	}
-	var readChunks func(reader *client, keys [][]byte)
-	readChunks = func(reader *client, keys [][]byte) {
+	var readChunks func(reader *client, keys [][]byte, startTime time.Duration)
+	readChunks = func(reader *client, keys [][]byte, startTime time.Duration) {
 		if count := min(len(keys), kv.MaxReadKeys); count > 0 {
-			readKeys(reader, keys[:count], func() { readChunks(reader, keys[count:]) })
+			readKeys(reader, keys[:count], func() { readChunks(reader, keys[count:], startTime) })
+		} else {
+			wideDurations = append(wideDurations, c.Now()-startTime)
 		}
 	}
 	var wideKeys [][]byte
@@ -85,7 +88,7 @@ func (c *Cluster) readAddresses(size exchangeSize, version uint64) {
 			c.Schedule(c.DrawDuration(0, 100*time.Millisecond), func() {
 				readKeys(reader, keys, func() {
 					if index == 0 {
-						readChunks(reader, wideKeys)
+						readChunks(reader, wideKeys, c.Now())
 					}
 				})
 			})
@@ -93,6 +96,7 @@ func (c *Cluster) readAddresses(size exchangeSize, version uint64) {
 	}
 	c.Run(100 * time.Millisecond)
 	c.RunUntil(time.Minute, func() bool { return openCount == 0 })
+	return wideDurations
 }
 
 func (c *Cluster) sampleExchangeCounters() map[string]float64 {
@@ -135,7 +139,9 @@ func measureExchange(b *testing.B, size exchangeSize, scale Scale) {
 		// The hedge budgets fill meanwhile.
 		c.Run(6 * time.Second)
 		startTime, before := c.Now(), c.sampleExchangeCounters()
-		c.readAddresses(size, version)
+		wideDurations := c.readAddresses(size, version)
+		slices.Sort(wideDurations)
+		b.ReportMetric(wideDurations[len(wideDurations)/2].Seconds(), "wide-p50-s")
 		endTime := c.Now()
 		for unit, total := range c.sampleExchangeCounters() {
 			b.ReportMetric(total-before[unit], unit)
