@@ -20,6 +20,8 @@ const peersPerRank, addressBytes = 16, 256
 
 var roundTrip = flag.Duration("round-trip", 0, "time that BenchmarkExchange adds to the round trip from each broker to its parents")
 
+var jitter = flag.Duration("jitter", 0, "the most that BenchmarkExchange adds to -round-trip, drawn for each parent at this interval")
+
 // exchangeSize is that of the exchange workload. A relay gets the share of the followers' links that one of fullRelayCount has.
 type exchangeSize struct{ rankCount, ranksPerBroker, ranksPerRelay, fullRelayCount int }
 
@@ -135,6 +137,22 @@ func measureExchange(b *testing.B, size exchangeSize, scale Scale) {
 			for _, child := range slices.Concat(c.Relays, c.Leaves) {
 				c.PathDelays[[2]string{parent.Name, child.Name}] = *roundTrip
 			}
+		}
+		if *hasStealTime {
+			c.StartStealTime()
+		}
+		var drawJitter func()
+		drawJitter = func() {
+			for _, parent := range slices.Concat(c.Members, c.Relays) {
+				delay := *roundTrip + c.DrawDuration(0, *jitter)
+				for _, child := range slices.Concat(c.Relays, c.Leaves) {
+					c.PathDelays[[2]string{parent.Name, child.Name}] = delay
+				}
+			}
+			c.Schedule(*jitter, drawJitter)
+		}
+		if *jitter > 0 {
+			drawJitter()
 		}
 		// The hedge budgets fill meanwhile.
 		c.Run(6 * time.Second)

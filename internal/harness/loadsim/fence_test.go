@@ -17,7 +17,7 @@ import (
 
 var (
 	fenceRelayCount = flag.Int("relays", exascale.RelayCount, "relays of BenchmarkFence")
-	fenceLeafCount  = flag.Int("leaves", exascale.LeavesPerRelay, "leaves of each relay in BenchmarkFence")
+	fenceLeafCount  = flag.Int("leaves", exascale.LeavesPerRelay, "leaves of each relay in BenchmarkFence and BenchmarkExchange")
 	fenceRankCount  = flag.Int("ranks", 84, "ranks on each leaf in BenchmarkFence")
 	fenceSpread     = flag.Duration("spread", 100*time.Millisecond, "time over which the ranks of BenchmarkFence start")
 	fenceLinkRate   = flag.Float64("link-rate", 1250e6, "bytes a second of each link in BenchmarkFence")
