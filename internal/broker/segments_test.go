@@ -67,9 +67,9 @@ func TestSegmentsInFlightGrowWhileTheParentAnswersPromptly(t *testing.T) {
 	}
 }
 
-// The wide replies are 24 MB, which take 1.2 s on the relay's link.
+// The wide replies take 1.2 s on the relay's link, and the least window of 20 children takes 33 ms.
 func TestSmallRepliesPassTheWideRepliesOfAllLeaves(t *testing.T) {
-	const leafCount, maxLatency = 20, 40 * time.Millisecond
+	const leafCount, maxLatency = 20, 80 * time.Millisecond
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
 	var keys, values, pairs []string

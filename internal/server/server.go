@@ -123,7 +123,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 		s.Waiters.onWait = broker.SchedulePull
 	}
 	s.connections = &connectionSet{memory: s.memory}
-	s.WideReads = newWideReadQueue(loop, s.connections)
+	s.WideReads = newWideReadQueue(loop, s.connections, broker == nil)
 	s.sender = &sender{counters: &s.counters, wideReads: s.WideReads}
 	s.announcer = newAnnouncer(loop, head, s.connections, cmp.Or(options.AnnounceInterval, defaultAnnounceInterval), backend.DescribeQuorum)
 	s.announcer.broker = broker

@@ -24,8 +24,9 @@ const (
 	maxSharedOutputAge = 500 * time.Millisecond
 	// A connection's turn has about turnKeyCount keys, so that several segments share a write and a wakeup of the child.
 	turnKeyCount = 512
-	// minWindowBytesPerChild sets the least limit of the reply window. For 109 children it is 2 ms of a link of 200 MB/s.
-	minWindowBytesPerChild = 4 << 10
+	// These set the least limit of the reply window, which decides the rate on a jittery network: about one segment for each child of a relay.
+	// All leaves of a member's child wait for its segments, so those must not yield to a burst of narrow reads. See journal/wide-reads.md.
+	relayBytesPerChild, memberBytesPerChild = 32 << 10, 128 << 10
 )
 
 // measureReadReply returns an upper bound on the size of reply's frame. Growing a buffer to it step by step allocates five times as much.
@@ -61,6 +62,7 @@ type WideReadQueue struct {
 	expiryTimer       event.Timer
 	isExpiryScheduled bool
 	connections       *connectionSet
+	minBytesPerChild  int
 }
 
 type replyID struct {
@@ -89,8 +91,11 @@ func (u *userOutput) remove(r *Request) {
 	u.queue.remove(r)
 }
 
-func newWideReadQueue(loop event.Loop, connections *connectionSet) *WideReadQueue {
+func newWideReadQueue(loop event.Loop, connections *connectionSet, isMember bool) *WideReadQueue {
 	q := &WideReadQueue{loop: loop, memory: connections.memory, connections: connections, queue: requestHeap{slot: wideReadHeap}}
+	if q.minBytesPerChild = relayBytesPerChild; isMember {
+		q.minBytesPerChild = memberBytesPerChild
+	}
 	q.pollTimer = loop.NewTimer(func() {
 		q.isOutputFull = false
 		q.requeueUnblockedReads()
@@ -105,7 +110,7 @@ func newWideReadQueue(loop event.Loop, connections *connectionSet) *WideReadQueu
 }
 
 func (q *WideReadQueue) getMinWindowBytes() int {
-	return q.connections.subscriberCount * minWindowBytesPerChild
+	return q.connections.subscriberCount * q.minBytesPerChild
 }
 
 // awaitReceipt counts a reply that was just sent to a child broker.

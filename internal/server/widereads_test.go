@@ -21,7 +21,7 @@ func TestSlowReaderDelaysOnlyItsOwnWideReads(t *testing.T) {
 	const limitBytes, excessBytes = 1 << 20, 5000
 	world := simulated.NewWorld(1)
 	loop := world.NewProcess(event.Peer{}).NewLoop()
-	q := newWideReadQueue(loop, &connectionSet{memory: &memoryLedger{limitBytes: wideReadBudgetDivisor * limitBytes}})
+	q := newWideReadQueue(loop, &connectionSet{memory: &memoryLedger{limitBytes: wideReadBudgetDivisor * limitBytes}}, false)
 	startTime := loop.Now()
 	slow := &connection{conn: &drainingConn{loop: loop, byteCount: limitBytes + excessBytes + int(startTime/time.Millisecond)}, account: &account{}}
 	q.addReceiver(slow)

@@ -10,6 +10,8 @@ import (
 const (
 	// initialReplyWindowBytes is about two segments of a wide read.
 	initialReplyWindowBytes = 64 << 10
+	// Below smallReplyWindowBytes a round has too few receipts to see through jitter, so such a least limit doubles again.
+	smallReplyWindowBytes = 1 << 20
 	// receiptTimeout, beyond twice the base latency, is the age at which a reply leaves the window without a receipt.
 	receiptTimeout = 100 * time.Millisecond
 	// maxExpiredReplies are remembered, because their late receipts show a longer round trip.
@@ -33,7 +35,7 @@ type ReplyWindow[ID comparable] struct {
 	// baseLatency is the least latency since the limit was last at its minimum. The limit doubles in each round until hasQueued.
 	baseLatency time.Duration
 	hasQueued   bool
-	// fullRoundCount counts the rounds with wasFull since then.
+	// fullRoundCount counts the rounds with wasFull and hasQueued.
 	fullRoundCount int
 	// A round ends with the receipt of a reply that was sent after roundStartTime.
 	roundStartTime, roundLatency time.Duration
@@ -89,7 +91,9 @@ func (w *ReplyWindow[ID]) finishRound(lastLatency time.Duration, minLimitBytes i
 		latency = lastLatency // It shows a queue one doubling sooner.
 	}
 	if w.baseLatency == 0 || w.getLimit() <= minLimitBytes {
-		w.baseLatency, w.hasQueued, w.fullRoundCount = latency, false, 0
+		if w.baseLatency = latency; minLimitBytes < smallReplyWindowBytes {
+			w.hasQueued, w.fullRoundCount = false, 0
+		}
 	}
 	w.baseLatency = min(w.baseLatency, latency)
 	factor := 2.0
