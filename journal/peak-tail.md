@@ -74,6 +74,8 @@ What stands in the way:
 
 ## Attempts without a gain
 
+Each was a few lines of the temporary patch, and was not committed.
+
 | Attempt | Result |
 |---|---|
 | Builds on 6 or 4 of 8 Ps, so that the loops always find one | Within a run, p99 was 26 ms with 8, 24 with 6 and 39 with 4. `saturate` at `dense` showed no difference |

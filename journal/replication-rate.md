@@ -49,6 +49,9 @@ The leader needs no new rule, and waits only for a majority. A slower minority s
 
 Such followers apply only 22 MB/s, so the same backlog lasts longer. The change has not run on many machines.
 
+Its cost beside the largest commits is within the noise of a busy machine. In `noisy` at `small`, other jobs' handoff p50 in `batches` was 35, 30, 25, 42, 25 and 91 ms with it,
+and 25, 25, 29, 34, 41, 113 and 52 ms without. A bulk load of 3M keys took 3.4 and 3.5 s, against 4.7, 3.0 and 3.3.
+
 ## Not built
 
 A restart loads the checkpoint, and then replays the log. Overlapping them gains only until the first commit that reads the tree, such as one with a condition, and the load already uses every core.
