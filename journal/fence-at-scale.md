@@ -41,6 +41,8 @@ With five members the leader sends 1.3 GB for 1M ranks: 1.05 s at 10 Gbit/s, and
 
 ## A window for merged commits
 
+[The leader's queue](fence-admission.md) has since replaced the rules of this section.
+
 Merged commits shared the send window of all commits, which failed in two ways.
 
 - While ranks trickle in, the queue is short, so the burst counted as the usual rate. The window then grew until members executed 10 MB at once. On real machines the leader's backlog overflowed, and 4,600 calls of other jobs failed.
