@@ -19,7 +19,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [PMIx for Open MPI](pmix.md)
 - [A rank's later MPI program runs or is refused](later-mpi-programs.md)
 - [The writes and the barrier of a very large job](fence-at-scale.md)
+- [The leader admits merged commits](fence-admission.md)
 - [What bounds the reads of a start of a million ranks](exchange-reads-at-12000.md)
+- [Wide reads of many leaves at once](wide-reads.md)
 
 ## The data model
 
@@ -51,10 +53,12 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The cost of a build, and members' loops](build-cost.md)
 - [Staging large commits](staging.md)
 - [Fewer bytes from the leader, or copies between followers](replication-bytes.md)
+- [What held replication to 65 MB/s, and what that limit had hidden](replication-rate.md)
 - [Handoff latency on one machine](handoff-latency.md)
 - [What is left of the handoff at full scale](handoff-designs.md)
 - [The tail at `dense`](dense-tail.md)
 - [What raised the p99 of `wide` after 0.3.0](wide-tail.md)
+- [The collapse on a new machine, and the tail at 160,000 commits/s](peak-tail.md)
 - [Wakeups: Go's network poller, or something cheaper](wakeups.md)
 - [How a busy loop waits](polling.md)
 - [A thread for log writes](log-write-thread.md)
@@ -155,6 +159,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Promise check of 0.9.0: operations](promise-check-0.9.0-operations.md)
 - [Promise check of 0.9.0: the job start and the clients](promise-check-0.9.0-job-start.md)
 - [Promise check of 0.9.0: the late changes](promise-check-0.9.0-late-changes.md)
+- [Promise check of 0.9.0: buffers, overload and packet loss](promise-check-0.9.0-buffers.md)
 
 ## Measurements
 
@@ -171,4 +176,5 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Results of release 0.3.0 at full scale](scale-0.3.0.md)
 - [Runs at full scale for 0.4.0](scale-0.4.0.md)
 - [Runs on many machines for 0.9.0](scale-0.9.0.md)
+- [Where the time goes on 12,100 brokers](where-the-time-goes.md)
 - [The commit path against 0.8.0, Valkey and etcd](commit-path-figures.md)
