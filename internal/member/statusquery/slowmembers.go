@@ -51,7 +51,8 @@ func findSlowReason(name string, durableIndex uint64, members []kv.MemberStatus)
 			}
 		}
 	}
-	if complaintCount > observerCount/2 {
+	// A follower whose apply lags answers no echoes, so the lag is the cause.
+	if complaintCount > observerCount/2 && reason != kv.SlowLag {
 		return kv.SlowEchoes
 	}
 	return reason
