@@ -75,12 +75,22 @@ func TestLeafOfCutOffRelaysMovesToAMemberSoon(t *testing.T) {
 	}
 }
 
+func TestMinorityMemberDoesNotDelayALeaf(t *testing.T) {
+	f := newLargeClusterFixture(t)
+	f.Run(time.Second)
+	for _, member := range f.members[:2] {
+		member.quorumAge = time.Minute
+	}
+	f.cutOffRelays()
+	f.expectMoveToMember(3400 * time.Millisecond)
+}
+
 func TestLeafOfALargeClusterRarelyDialsMembersInAnOutage(t *testing.T) {
 	f := newLargeClusterFixture(t)
 	f.setQuorumAge(time.Minute)
 	f.Run(time.Minute)
-	if f.leafDialCount > 8 {
-		t.Errorf("the leaf dialed members %d times in a minute, expected about 5", f.leafDialCount)
+	if f.leafDialCount > 8*len(f.members) {
+		t.Errorf("the leaf dialed members %d times in a minute, expected about 5 for each", f.leafDialCount)
 	}
 	f.expectParentState(f.leaf, "first", 1)
 	f.cutOffRelays()

@@ -270,9 +270,6 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 	case l.store != 0 && storeErr != nil:
 		u.refuseStore(l, storeErr)
 	case !u.isBetterParent(l, welcome):
-		if !l.IsToRelay() {
-			u.pauseSearch()
-		}
 		l.close(errReplaced)
 	case u.isUnordered(welcome) && l.confirmedStore != l.store:
 		u.confirmStore(l)

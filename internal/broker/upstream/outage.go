@@ -14,7 +14,7 @@ type outageSearch struct {
 	relayDeadline time.Duration
 }
 
-// pauseSearch follows each pass, and each answer of a member that is no better than the parent. The broker waits for all other leaves' turns.
+// pauseSearch follows each whole pass, since any member may be the only one that this broker reaches in the majority. The broker waits for all other leaves' turns.
 func (u *Upstream) pauseSearch() {
 	now, leafCount := u.loop.Now(), u.config.MemberChildCount*u.config.SiblingCount
 	if leafCount > 0 && u.parent.getHealth() == withoutQuorum && now >= u.outage.resumeTime {
