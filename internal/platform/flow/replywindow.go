@@ -11,7 +11,7 @@ const (
 	// initialReplyWindowBytes is about two segments of a wide read.
 	initialReplyWindowBytes = 64 << 10
 	// Below smallReplyWindowBytes a round has too few receipts to see through jitter, so such a least limit doubles again.
-	smallReplyWindowBytes = 1 << 20
+	smallReplyWindowBytes = 512 << 10
 	// receiptTimeout, beyond twice the base latency, is the age at which a reply leaves the window without a receipt.
 	receiptTimeout = 100 * time.Millisecond
 	// maxExpiredReplies are remembered, because their late receipts show a longer round trip.
