@@ -48,5 +48,5 @@ At the followers' real rate both slow the reads, and do nothing for other jobs. 
 ## Open
 
 - **Other jobs' p99 in such a start is 140 to 900 ms, not 30 to 50.** Their replies wait on the relay's link behind the segments of 109 leaves, 24 MB at three each. No leaf's window bounds that sum.
-  The relay would have to order its output across connections.
+  The relay would have to order its output across connections, which [it now does](wide-reads.md).
 - Only more followers, or fewer bytes for each address, shorten the first term.
