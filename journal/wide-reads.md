@@ -77,6 +77,7 @@ That costs up to 100 ms of the handoff p99 on quiet links of 200 MB/s. **The fin
 - **Waiting only for the newest shared fetch** assumed that replies keep their order. Paced ones do not, and the relay fetched twice its keys. A read now waits for each.
 - **A base latency from the first receipt** included the queue of the narrow reads, and never fell. One round in 16 now has a quarter of the limit.
 - **Forgetting a reply at its timeout** also lost its latency, so a window that had grown too far never shrank.
+- **A paused leaf's late receipt became the base latency,** which also set the timeout of all replies. After a pause of 4 s, a leaf's death stalled its siblings' wide reads for 6.8 s. The timeout is now at most 0.4 s.
 - **Segments hid a slow connection,** which a leaf detected by one incomplete frame. A run of segments without gaps now counts as one.
 - **Growing the index by hashing its keys again** took 14% of a leaf's time, as much as the page faults. A slot now has the missing four bits.
 - "transport: reuse the buffer of a dialed connection's incomplete frame" saved no measurable time, and was reverted.

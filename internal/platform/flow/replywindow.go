@@ -14,6 +14,8 @@ const (
 	smallReplyWindowBytes = 512 << 10
 	// receiptTimeout, beyond twice the base latency, is the age at which a reply leaves the window without a receipt.
 	receiptTimeout = 100 * time.Millisecond
+	// maxReplyAge bounds that age. A paused child's receipt can set the base latency, and all children wait for an expiry.
+	maxReplyAge = 400 * time.Millisecond
 	// maxExpiredReplies are remembered, because their late receipts show a longer round trip.
 	maxExpiredReplies = 4096
 	// One round in drainPeriod has 1/drainDivisor of the limit. A base latency that includes a queue would otherwise never fall.
@@ -115,7 +117,7 @@ func (w *ReplyWindow[ID]) finishRound(lastLatency time.Duration, minLimitBytes i
 func (w *ReplyWindow[ID]) ExpireReplies(now time.Duration) (delay time.Duration) {
 	w.removeExpired(max(w.expiredCount-maxExpiredReplies, 0))
 	for ; w.expiredCount < len(w.sent); w.expireOldest() {
-		if delay := w.sent[w.expiredCount].sendTime + 2*w.baseLatency + receiptTimeout - now; delay > 0 {
+		if delay := w.sent[w.expiredCount].sendTime + min(2*w.baseLatency+receiptTimeout, maxReplyAge) - now; delay > 0 {
 			return delay
 		}
 	}

@@ -66,3 +66,17 @@ func TestReplyWindowOpensWithoutReceipts(t *testing.T) {
 		t.Errorf("the next expiry is after %v, expected an empty window", delay)
 	}
 }
+
+func TestLateReceiptDoesNotKeepReplyWindowFull(t *testing.T) {
+	const pause = 10 * time.Second
+	var window ReplyWindow[int]
+	window.AddReply(1, 1<<20, 0)
+	window.ObserveReceipt(1, 0, pause)
+	window.AddReply(2, 1<<20, pause)
+	if delay := window.ExpireReplies(pause); delay > maxReplyAge {
+		t.Fatalf("the reply expires after %v, expected at most %v", delay, maxReplyAge)
+	}
+	if window.ExpireReplies(pause + maxReplyAge); window.IsFull(0) {
+		t.Errorf("the window is full after %v without a receipt", maxReplyAge)
+	}
+}
