@@ -225,7 +225,7 @@ func (s *standbySet) finishRound() {
 		s.hasRecentLoss = s.hasRecentLoss || current.score.HasRecentLoss(candidate.score)
 		candidate.jitter.AddLatency(candidate.latency)
 		addRound := candidate.gain.AddChildRound
-		if !parent.IsToRelay() && candidate.jitter.IsHigh() {
+		if s.spreadsMoves(parent) && candidate.jitter.IsHigh() {
 			// This follower may lack the capacity for all siblings, and its jitter exceeds what the last ones would gain.
 			addRound = candidate.gain.AddRound
 		}
@@ -246,11 +246,17 @@ func (s *standbySet) finishRound() {
 	}
 }
 
+// spreadsMoves is false below a relay, whose leaves go to all other relays. With three members, the only other
+// follower must take all children, and a delay keeps them on the slow one for longer.
+func (s *standbySet) spreadsMoves(parent *Link) bool {
+	return !parent.IsToRelay() && s.config.MemberChildCount > 1 && len(s.config.Parents)-s.config.formerMemberCount > 3
+}
+
 // drawMoveDelay lets the later children of a follower see the effect of the first moves. All would otherwise leave
-// together and overload the few other followers, whose children would do the same. A relay's leaves spread over all relays.
+// together and overload the few other followers, whose children would do the same.
 func (s *standbySet) drawMoveDelay(parent *Link, now time.Duration) time.Duration {
 	count := s.config.MemberChildCount
-	if parent.IsToRelay() || count < 2 {
+	if !s.spreadsMoves(parent) {
 		return 0
 	}
 	maxDelay := maxMoveDelay
