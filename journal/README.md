@@ -92,6 +92,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Safety check of flow control](flow-safety.md)
 - [One user's small commits](fair-share.md)
 - [Saturating in place of collapsing](overload.md)
+- [Slow machines, heavy users and outages in release 0.9.0](degraded-and-noisy-0.9.0.md)
 - [Send windows on a jittery network](window-jitter.md)
 
 ## Storage, memory and recovery
