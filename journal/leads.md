@@ -127,10 +127,11 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 - In `exchange` on 0.8.0, 62,500 ranks on each broker all failed with `overloaded`, from its memory for requests. [baselines-0.8.0.md](baselines-0.8.0.md) has the command.
 - `test_polled_watch_completes_batch` failed once on a busy machine, and its message was not kept. It passed beside 8, 24 and 56 busy loops on two cores, and in 24 runs with
   random pauses of the nodes. Batches also completed with link delays above the poll's timeout, and with a paused follower. At 56 loops it took 127 s for two deadlines of 60 s and its commits, so the deadline is the first suspect.
+- Under the default limit, a heavy user's single caller with a timeout of 30 ms, on a broker of its own, sometimes falls from 650 commits a second to 9. [The check of rates](promise-check-0.9.0-clients-and-rates.md) saw that in 1 of 8 periods.
 
 ## The regression scripts of 0.4.0, on 0.9.0
 
-124 of 136 pass. None of the others is a regression:
+124 of 136 pass at "server: let a broker with short timeouts reserve its share of a rate". None of the others is a regression:
 
 | Scripts | Why they fail |
 |---|---|
@@ -140,4 +141,7 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 | `open-mpi-4-second-program-fails` | The program [is refused](later-mpi-programs.md). Fails on 0.8.0 too |
 | `interrupted-force-recover-outranks-live-store`, `rollback-beside-empty-disk-loses-commit` | The fix safely refuses a step of their set-up. They fail on 0.8.0 too |
 | `redis-replies-differ-from-redis`, `redis-watch-misses-recreation` | Documented differences from Redis. They fail on 0.8.0 too |
-| `preempted-wrapper-loses-pmi` | The script expects two ranks' unbuffered output as separate lines. In 11 of 60 runs they interleaved, and the other 49 passed |
+| `slow-reader-blocks-wide-reads` | The script sends 960 kB of requests before it reads, and now blocks in 10 of 10 runs. Since "broker: pace wide reads at the parent, and merge partial replies", the first reply of 10 MB precedes its last request, so the [limit on unread replies](../docs/configuration.md#resources) pauses it. With the sends in a thread, the other user's reads took at most 0.02 s in 3 runs |
+
+`slurm-inherited-restart-count` counts as passed: Slurm ran no job in a network namespace with only loopback, and the script passed outside one.
+`preempted-wrapper-loses-pmi` passed, but failed 11 of 60 earlier runs, in which two ranks' unbuffered lines interleaved.
