@@ -162,6 +162,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Promise check of 0.9.0: the late changes](promise-check-0.9.0-late-changes.md)
 - [Promise check of 0.9.0: buffers, overload and packet loss](promise-check-0.9.0-buffers.md)
 - [Promise check of 0.9.0: wide reads, admission and the apply backlog](promise-check-0.9.0-wide-reads.md)
+- [Promise check of 0.9.0: clients, launchers and rates](promise-check-0.9.0-clients-and-rates.md)
 
 ## Measurements
 
