@@ -36,12 +36,13 @@ Faults were kills, pauses, starvation, handovers, partitions, packet loss, slow 
 | Fences of up to 8,000 ranks with timeouts, cancellations, a rate, frequent checkpoints and starved followers | 6, 92 | 981,000 parts, 116,000 of them with an unknown outcome, and 63,000 allgather calls |
 | Exact reads and listings beside up to 3,000 commits in flight. The previous tree code then computed the same root hash from the data | 2, 24 | 1.17M commits, 1,575 reads |
 | Mixed with 0.8.0 in both directions, and two rolling upgrades | 5, 66 | 25M keys, 130,000 fence calls |
+| Reads and fences together on the last commit, once with 5 members and relays of 3 loops | 2, 39 | 49M keys, 300,000 parts |
 | Power losses on disk images, with log frames above 256 KiB | 3, 50 | 21 losses of all members, 72,000 writes |
 | Commits of up to 14 MB with starved followers | 1, 14 | 25,821 writes |
 | A leader's link of 1 to 10 Mbit/s, before and after the members' larger share | 2, 14 | 3 handovers each. One election before, and none after |
 
 - One run failed: a member from before "statemachine: pack each part against the previous one" refused the leader's entries at feature level 7. No release has the earlier packing.
-- Six runs without faults compared the code before and after the pacing. With 25 to 35 ms of link delay, the slowest wide read on a leaf took 1.7 to 4.0 s, where it took 1.0 to 1.5 s. That is one pair at a load average of 170, before the least windows were raised.
+- Twelve runs without faults compared the code before and after the pacing. With 25 to 35 ms of link delay, both read as many keys, but each leaf's slowest read took 1.1 to 1.9 s, where it took 0.8 to 1.2 s. Those are three pairs that ran side by side. Before the least windows were raised, it took up to 4.0 s.
 - The first attempts at the first find showed no stall, or failed in the harness: its leaves had started before their relays, and its reads waited for a confirmation. Five early runs therefore had some leaves on members.
 
 ## Changed tests
@@ -52,4 +53,4 @@ Faults were kills, pauses, starvation, handovers, partitions, packet loss, slow 
 | `TestSmallRepliesPassTheWideRepliesOfAllLeaves` | **Weaker**, and so is the product: 80 ms in place of 40, since a relay's least window is 8 times larger. It failed at 81.3 ms until "flow: double a reply window again only from a small least limit" |
 | `TestLeafOfALargeClusterRarelyDialsMembersInAnOutage` | **Weaker** for a valid reason: the second fix dials all five members in each pass, in place of one |
 
-Not tested: more than 20 children of a relay, relays with several loops, spares and membership changes, the C, Python and Redis clients, and the history at peak rates. These runs reached about 30,000 commits a second.
+Not tested: more than 20 children of a relay, spares and membership changes, the C, Python and Redis clients, and the history at peak rates. These runs reached about 30,000 commits a second.
