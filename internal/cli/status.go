@@ -163,7 +163,7 @@ func formatRecovery(status kv.Status) string {
 	voters := slices.DeleteFunc(slices.Clone(status.Members), func(member kv.MemberStatus) bool { return !member.IsVoter })
 	if replacedCount > 0 && replacedCount == len(status.Members) {
 		text += "next step\tstart the members of the current store, or run \"rootcast member force-recover\" to give it up\n"
-	} else if len(voters) == 1 && slices.Equal(status.AwaitedMembers, []string{voters[0].Name}) {
+	} else if len(voters) == 1 && slices.Equal(awaited, []string{voters[0].Name}) {
 		text += "next step\trun \"rootcast member force-recover\"\n"
 	}
 	return text + storeLines

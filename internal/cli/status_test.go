@@ -50,6 +50,17 @@ func TestRecoveryDoesNotAwaitMemberOfReplacedStore(t *testing.T) {
 	}
 }
 
+func TestSoleVoterOfReplacedStoreIsNotAdvisedToForceRecovery(t *testing.T) {
+	voter := kv.MemberStatus{Name: "kv1", Role: kv.RoleRecovering, IsVoter: true, CurrentGeneration: 2}
+	voter.LogEnd.StoreID, voter.LogEnd.Generation = "old", 1
+	spare := kv.MemberStatus{Name: "spare", Role: kv.RoleRecovering, CurrentGeneration: 2}
+	spare.LogEnd.StoreID, spare.LogEnd.Generation = "new", 2
+	text := formatRecovery(kv.Status{StoreID: "old", AwaitedMembers: []string{"kv1"}, Members: []kv.MemberStatus{voter, spare}})
+	if strings.Contains(text, "force-recover") || !strings.Contains(text, "replaced store\tkv1") {
+		t.Errorf("status prints %q, expected only the replaced store", text)
+	}
+}
+
 func TestManualListsEveryStatusField(t *testing.T) {
 	page, err := os.ReadFile("../../docs/monitoring.md")
 	testcluster.RequireNoError(t, err)
