@@ -141,12 +141,16 @@ func formatSlowMembers(members []kv.MemberStatus) string {
 	return lines.String()
 }
 
+func holdsReplacedStore(member kv.MemberStatus, currentGeneration uint64) bool {
+	return member.Role == kv.RoleRecovering && member.LogEnd.StoreID != "" && member.LogEnd.Generation < currentGeneration
+}
+
 // formatRecovery returns tab-separated lines on the members that a recovery awaits, and on those that hold other stores.
 func formatRecovery(status kv.Status) string {
 	var text, storeLines string
 	awaited, replacedCount, generation := slices.Clone(status.AwaitedMembers), 0, status.FindCurrentGeneration()
 	for _, member := range status.Members {
-		if member.Role == kv.RoleRecovering && member.LogEnd.StoreID != "" && member.LogEnd.Generation < generation {
+		if holdsReplacedStore(member, generation) {
 			replacedCount++
 			storeLines += fmt.Sprintf("replaced store\t%s holds store %s of generation %d, below %d\n", member.Name, member.LogEnd.StoreID, member.LogEnd.Generation, generation)
 			// The member that answered names itself if its store was replaced, although no recovery needs it.
@@ -163,7 +167,7 @@ func formatRecovery(status kv.Status) string {
 	voters := slices.DeleteFunc(slices.Clone(status.Members), func(member kv.MemberStatus) bool { return !member.IsVoter })
 	if replacedCount > 0 && replacedCount == len(status.Members) {
 		text += "next step\tstart the members of the current store, or run \"rootcast member force-recover\" to give it up\n"
-	} else if len(voters) == 1 && slices.Equal(awaited, []string{voters[0].Name}) {
+	} else if len(voters) == 1 && slices.Equal(awaited, []string{voters[0].Name}) && !holdsReplacedStore(voters[0], generation) {
 		text += "next step\trun \"rootcast member force-recover\"\n"
 	}
 	return text + storeLines

@@ -55,9 +55,11 @@ func TestSoleVoterOfReplacedStoreIsNotAdvisedToForceRecovery(t *testing.T) {
 	voter.LogEnd.StoreID, voter.LogEnd.Generation = "old", 1
 	spare := kv.MemberStatus{Name: "spare", Role: kv.RoleRecovering, CurrentGeneration: 2}
 	spare.LogEnd.StoreID, spare.LogEnd.Generation = "new", 2
-	text := formatRecovery(kv.Status{StoreID: "old", AwaitedMembers: []string{"kv1"}, Members: []kv.MemberStatus{voter, spare}})
-	if strings.Contains(text, "force-recover") || !strings.Contains(text, "replaced store\tkv1") {
-		t.Errorf("status prints %q, expected only the replaced store", text)
+	for _, answeringStore := range []string{"old", "new"} {
+		text := formatRecovery(kv.Status{StoreID: answeringStore, AwaitedMembers: []string{"kv1"}, Members: []kv.MemberStatus{voter, spare}})
+		if strings.Contains(text, "force-recover") || !strings.Contains(text, "replaced store\tkv1") {
+			t.Errorf("status from store %q prints %q, expected the replaced store and no next step", answeringStore, text)
+		}
 	}
 }
 
