@@ -163,6 +163,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Promise check of 0.9.0: buffers, overload and packet loss](promise-check-0.9.0-buffers.md)
 - [Promise check of 0.9.0: wide reads, admission and the apply backlog](promise-check-0.9.0-wide-reads.md)
 - [Promise check of 0.9.0: clients, launchers and rates](promise-check-0.9.0-clients-and-rates.md)
+- [Promise check of 0.9.0: the final code](promise-check-0.9.0-final.md)
 
 ## Measurements
 
@@ -174,6 +175,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Operations at their limits](slow-corners.md)
 - [Release 0.3.0 on one machine](performance-0.3.0.md)
 - [Release 0.4.0 on one machine](performance-0.4.0.md)
+- [Release 0.9.0 on one machine](performance-0.9.0.md)
 - [What the fixes after release 0.4.0 cost in speed](cost-of-fixes.md)
 - [Runs at full scale](scale.md)
 - [Results of release 0.3.0 at full scale](scale-0.3.0.md)
