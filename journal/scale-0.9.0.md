@@ -204,10 +204,24 @@ A fixed loop took these machines 1.3 times as long as the fifth run's. Start tim
   Reads with tokens waited for them, and timed out in the brokers' windows. Then the leader handed over to such a follower, and commits fell to 50,000 a second.
 - **Mistake:** the old nodes were not in the plan, and were copied once the new ones seemed slow. A comparison with the fifth run would have blamed the code for these machines.
 
+## 7. The release
+
+130 machines were started and 117 kept, for 21 minutes: 327 core-hours. The nodes are those of "flow: bound the age at which a reply leaves the window", in turn with the fifth run's.
+[where-the-time-goes.md](where-the-time-goes.md#the-release) has the starts and the load, and [docs/scale.md](../docs/scale.md#faults) the faults. No run had a violation.
+
+- **The reads no longer collapsed at the target,** with the bound on the followers' apply backlog: 156,000 commits and 7.8M reads a second. These machines were as fast as the fifth run's, so the sixth run's overload was deeper.
+- **The new nodes failed twice as many calls as the old ones there,** in a run of 25 s against 15, but on 15 machines against 107. The quiet machines had 433 failures against 315,873.
+- **No rate ran for 60 s without a failure.** At half of the target one machine had them all, with 51% steal time.
+- Of the 2,273 failed calls in the run with the leader's partition, all were in the warm-up, on one machine with 61%.
+- **Mistake:** the members were restarted 23 s after the power loss in place of 2, because that step first copied changed files. The load then ended within 6 s of the election, so this run does not show the end of the backlog.
+- Each start followed a restart of all brokers, so 90 to 330 leaves were still children of members, with either build. They had returned 40 s later.
+- Two machines were kept for a run with learners, for which no time remained.
+
 ## Open
 
-The six clusters took 364 core-hours.
+The nine clusters took 1,108 core-hours.
 
-1. Repeat the target and the power loss on 12,100 brokers with the fixes. Sample the members' sockets, to test the inference about replication.
-2. The reads after a start of 1M ranks take 8 to 17 s on the slowest machine, and other jobs' p99 is 2 to 4 times that of `hops` meanwhile.
-3. A third of a large cluster's time went to starting it, to copying files and to loading keys. Runs of 15 s say nothing about slow changes.
+1. The target on members of 16 cores or with learners, and with clients on machines that keep their CPUs.
+2. A start of 1M ranks takes 4 to 6 times its limit. [where-the-time-goes.md](where-the-time-goes.md#what-stands-in-the-way) lists the causes.
+3. Handovers for latency fell into each build's slowest fence. Whether staying would have been faster was not measured.
+4. Runs of 60 s say nothing about slow changes.

@@ -24,9 +24,69 @@ Five such machines were members. Each of 110 others ran a relay, 109 leaves and 
 | **Commits of `jobs`** | Four copies of 420 B through the leader's 650 MB/s | **390,000 a second** |
 | **A handoff** | By rack, three round trips of 2 ms and a sync | **6.5 ms** |
 
-`links` needed 3.4, 3.9 and 4.5 s for the 4.3 GB from four members, with an equal share from each, so the slowest member set its time.
+On the release's cluster, `links` needed 0.9 s for the upload, 2.3 s for the leader's four copies, and 1.7 s for the 4.3 GB from four members. On the earlier one the last took 4.5 s, since the slowest member sets that time.
 
-## Before this release's last changes
+## The release
+
+*New* is "flow: bound the age at which a reply leaves the window", and *old* is the next section's nodes. They ran in this order on one cluster, by rack, with ranks at idle priority. Each start had a new store, of 2M keys but for the last one's 30M.
+Cells are the seconds until half of the leaves, 90% and all had finished. No call failed, and each deletion took 0.01 to 0.02 s.
+
+| Nodes | First calls | Fence complete | Released | Peers read | Wide read | Times the limit, at 90% | A rank's fence p50, p99, s | Its read | Other jobs' handoff, ms |
+|---|---|---|---|---|---|---|---|---|---|
+| Old | 0.8, 1.7, 4.0 | 6.0, 6.2, 7.4 | 6.1, 6.2, 10.5 | 10.2, 11.7, 18.2 | 11.4, 13.6, 25.5 | 5.9 | 6.1, 6.8 | 2.6, 7.4 | 34, 565 |
+| **New** | 0.3, 0.6, 2.1 | 4.8, 4.9, 5.4 | 4.8, 4.9, 5.5 | 7.8, 9.1, 14.1 | **8.4, 10.7, 15.6** | 4.6 | 4.8, 5.2 | 1.8, 5.4 | 40, 418 |
+| Old | 0.1, 0.4, 2.5 | 4.7, 4.8, 5.3 | 4.7, 4.9, 5.3 | 8.2, 9.8, 17.4 | 9.4, 11.6, 22.2 | 5.0 | 4.7, 5.1 | 1.7, 6.2 | 22, 619 |
+| **New** | 0.6, 1.0, 3.5 | 5.0, 5.1, 6.3 | 5.0, 5.1, 6.3 | 7.7, 9.1, 14.7 | **8.1, 9.7, 15.6** | 4.2 | 5.0, 5.5 | 1.7, 5.0 | 35, 363 |
+| Old, with two handovers | 0.4, 0.7, 1.5 | 12.7, 12.8, 13.3 | 12.8, 12.9, 13.3 | 16.2, 17.4, 22.0 | 17.1, 18.6, 23.9 | 8.1 | 12.8, 13.1 | 1.8, 5.4 | 57, 371 |
+| **New,** with one | 0.2, 0.5, 4.5 | 8.5, 8.7, 9.3 | 8.6, 8.7, 9.4 | 11.9, 13.4, 27.0 | **12.0, 14.1, 28.4** | 6.1 | 8.6, 9.0 | 2.2, 6.7 | 31, 492 |
+
+Each new start reached 90% sooner than the old one before it, by 1.9 to 4.5 s. The best fence is no faster than the old best, and the hosts' noise is as large as these gains.
+
+| `jobs` | Commits, reads a second | Handoff p50, p99, ms | Commit | Read | Failed calls, with the warm-up | Machines with any |
+|---|---|---|---|---|---|---|
+| New, 50% of the target, 60 s | 80,000, 4.0M | 45, 786 | 31, 684 | 4.2, 373 | 2,222 | 1 |
+| New, 75%, 60 s | 120,000, 6.0M | 70, 3,015 | 41, 2,294 | 9.2, 8,651 | 445,442 | 6 |
+| **New, 100%, 25 s** | **156,000, 7.8M** | 408, 8,126 | 226, 7,209 | 23, failed | 1,210,666 | 15 |
+| Old, 100%, 15 s, 2M keys | 135,000, 7.8M | 999, failed | 651, failed | 35, 9,568 | 592,030 | 107 |
+
+That is 40% of the limit for commits. At 100%, the machines' own handoff p50 was 311 ms on the median one, 1,753 at 90% and 4,489 on the last.
+
+Percent of the machines' CPU time, in the first new start and at 100%. On members, the clients' share is that of `hops`.
+
+| Phase | Machines | Store | Clients | Network | Disk | Steal | Idle | Store's threads in a run queue | Sent, MB/s |
+|---|---|---|---|---|---|---|---|---|---|
+| Until 90% were released | Leader | 37 | 3 | 21 | 1 | 7 | 30 | 2.5 | 276 |
+| | Followers | 30 | 3 | 16 | 1 | 11 | 38 | 1.6 | 47 |
+| | Brokers | 11 | 8 | 2 | 0 | 14 | 67 | 2.2 | 1 |
+| Until 90% had read | Leader | 17 | 3 | 18 | 2 | 5 | 54 | 0.6 | 44 |
+| | Followers | 21 | 3 | 17 | 1 | 13 | 43 | 1.0 | 193 |
+| | Brokers | 25 | 14 | 5 | 0 | 15 | 41 | 4.6 | 9 |
+| From the release to their end | The first 99 of those | 36 | 19 | 7 | 0 | 12 | 26 | 5.0 | 10 |
+| | The last 11 | 28 | 16 | 0 | 0 | **46** | 12 | 12.7 | 3 |
+| `jobs` | Leader | 42 | 3 | 18 | 1 | 7 | 28 | 2.6 | 267 |
+| | Followers | 44 | 3 | 17 | 1 | 7 | 27 | 2.7 | 146 |
+| | Brokers | 32 | 18 | 10 | 0 | 16 | 23 | 15.8 | 7 |
+
+What the idle machines waited for, as the mean milliseconds of the requests that entered each stage:
+
+| Requests | Leaf's window | Relay's window | From the relay to the reply | In the member |
+|---|---|---|---|---|
+| Commits until the release | | 822 | 61 | Admission 45, replication 20, apply 12, sync 2 |
+| Reads after it | 1,229 | 149 | 40 | |
+| Commits of `jobs` at 100% | | 228, for a seventh | 129 | Replication 71, apply 29, sync 2 |
+
+### What stands in the way
+
+1. **The fence takes twice the time of the leader's four copies.** At its peak the leader made 250,000 versions and sent 320 MB/s, where plain TCP sent 550. Its 8 vCPUs were 30% idle, but 2.5 threads waited for one on average.
+   A leader with 28% steal time needed 8.6 s. Fewer bytes for each rank, or followers that forward to each other, would lower the limit itself.
+2. **The reads are bound by two followers' links, and then by the brokers' machines.** In the first new start two followers sent 500 to 630 MB/s for 2 s, while one sent 130 and the leader almost nothing.
+   From then on, 109 leaves and their ranks shared 8 vCPUs, which a real cluster does not do.
+3. **The long tail is slower machines.** In the three new starts the last 11 had 46, 47 and 53% steal time, and the others 7 to 12%. Their share of the work is the same, and their ranks cannot be moved.
+   At 50 and 75%, every machine with a failed call of `jobs` had over 40%.
+4. **At the target the members wait for CPUs,** with 3.5 cores of their own, 1.4 for the tunnel and 2.7 threads in the run queue. Replication takes 71 ms there, against 14 at 75%. Larger members or learners were not measured.
+5. **The ranks' priority is a small part.** In the next section's runs, normal priority shortened the first calls by 0.4 to 1.2 s, and the reads by at most 0.3 s.
+
+## Before the changes that this analysis caused
 
 The nodes are those of "server: copy every commit that waits for a reservation". Six starts ran beside 10,000 commits and 100,000 reads a second. Times are seconds from the start.
 
