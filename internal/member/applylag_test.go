@@ -34,6 +34,7 @@ func TestPartialProgressDoesNotResetApplyLag(t *testing.T) {
 }
 
 func TestCommitsSlowDownToTheApplyRateOfTheFollowers(t *testing.T) {
+	t.Parallel()
 	const valueBytes, commitWorkTime, stepCount = 16 << 10, time.Millisecond, 2500
 	const maxLagCount = (12 << 20) / valueBytes
 	c := newTestCluster(t, 1, 3, 0)

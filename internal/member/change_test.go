@@ -320,6 +320,7 @@ type discardingConn struct{ event.Conn }
 func (discardingConn) Send([]byte) {}
 
 func TestFollowerForwardsCommitsDespiteFormerLeadersTransfer(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t, 1, 5)
 	former := c.waitForLeader()
 	follower := c.listOthers(former)[0]

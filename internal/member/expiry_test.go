@@ -42,6 +42,7 @@ func TestLeaderHasOneUnappliedEntryDuringMassExpiry(t *testing.T) {
 }
 
 func TestMassExpiryTakesLargerStepsOnASlowNetwork(t *testing.T) {
+	t.Parallel()
 	const keyCount, latency = 50_000, 5 * time.Millisecond
 	for _, hasCommits := range []bool{false, true} {
 		c := startTestCluster(t, 1, 3)

@@ -127,6 +127,7 @@ func (f *faultRun) verifyProposals() {
 }
 
 func TestRandomFaultsLoseNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()

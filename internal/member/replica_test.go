@@ -53,6 +53,7 @@ func TestProposalsShareEntriesAndSyncs(t *testing.T) {
 }
 
 func TestCommitsResumeAfterLeaderDeath(t *testing.T) {
+	t.Parallel()
 	limits := map[bool]time.Duration{false: 400 * time.Millisecond, true: time.Second}
 	for _, isSilent := range []bool{false, true} {
 		var durations []time.Duration

@@ -62,6 +62,7 @@ func (m *testMember) waitForOutgoingVoter() {
 }
 
 func TestSpareReplacesFailedVoterWhichReturnsAsSpare(t *testing.T) {
+	t.Parallel()
 	for _, voterCount := range []int{3, 5} {
 		for _, disk := range []string{"intact", "old", "empty"} {
 			t.Run(fmt.Sprint(voterCount, " voters, ", disk, " disk"), func(t *testing.T) {

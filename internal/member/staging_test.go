@@ -78,6 +78,7 @@ func TestSmallCommitPassesFragmentsOfLargeCommit(t *testing.T) {
 }
 
 func TestWithdrawnCommitIsRefusedUnlessItHasStarted(t *testing.T) {
+	t.Parallel()
 	c, leader := startStagingCluster(t)
 	for _, m := range []*testMember{leader, c.listOthers(leader)[0]} {
 		started := leader.propose("started", make([]byte, 15<<20))
