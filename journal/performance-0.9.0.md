@@ -1,12 +1,13 @@
 # Release 0.9.0 on one machine
 
 [docs/performance.md](../docs/performance.md) has the commands and the medians. A cell here lists all runs in order. Each series had a new virtual machine with 32 EPYC cores, and within a round the newer nodes ran first.
-Steal time was at most 5.3% of a run. No run had a violation.
+Steal time was at most 5.3% of a run, unless stated. No run had a violation.
 
 | Series | Nodes up to |
 |---|---|
 | `local`, its floor and the load curve | "raftnode: offer no successor whose apply lags" |
 | Job start, `dense` after a short warm-up, blocking `saturate` | "flow: bound the age at which a reply leaves the window" |
+| A starved machine; `degraded` and `wide` | "upstream: spread relays' moves only with more than three members" |
 
 A temporary patch ended `saturate` after its first two phases, of 10 s each. The current generator cannot start the baseline's nodes, which therefore ran under their own. That one is older, so a part of the gain over the baseline may be the generator's or the client's.
 
@@ -64,7 +65,7 @@ Rates between 40,000 and 80,000 were not tried, and each held for only 4 s.
 | Without a relay, as at `local` | 790 / 1,094, 663 / 968, 761 / 1,132 | 489 / 1,469, 527 / 717, 566 / 686 |
 | Through a relay | 809 / 1,610, 933 / 1,456, 842 / 1,306 | 547 / 843, 523 / 687, 529 / 675 |
 
-The floor's seven C processes forward 256 B along a handoff's path, and three of them write 4 KiB with `O_DIRECT` and `O_DSYNC`, which alone takes 0.12 to 0.22 ms. The program is not in the repository.
+The floor's C processes forward 256 B along a handoff's path, and three of them write 4 KiB with `O_DIRECT` and `O_DSYNC`, which alone takes 0.12 to 0.22 ms. The program is not in the repository.
 
 ## `saturate` with blocking calls
 
@@ -88,3 +89,40 @@ So [the loss against 0.8.0](commit-path-figures.md#the-loss-in-saturate) remains
 | Largest member, GiB | 2.7, 4.2, 5.4 | 2.3, 2.3, 2.2 |
 
 The runs of [peak-tail.md](peak-tail.md) had 100,000 reads/s, and these have the scale's 2M. The two bad runs were still catching up with the warm-up's backlog.
+The cause was not traced, and no earlier build of 0.9.0 was compared.
+
+## A starved machine
+
+The fourth machine's host was short of CPU. Each cell ends with its steal time. A run of `degraded` there (39%) was stopped at its timeout, and so was the first pipelined run of 0.8.0.
+
+| | 0.9.0 | 0.8.0 |
+|---|---|---|
+| `dense` at 160,000 commits/s, warm-up of 10 s: p99 | 9.5 s, **10,476 failures** (16%); **3.0M failures** (22%); 115 ms (0.1%) | **1.0M failures** and an election (20%); 6.0 s and an election (17%); 340 ms (6%) |
+| Pipelined commits/s, thousands | 222 (16%), 305 (13%), 257 (15%) | 262 (18%), 412 (7%) |
+| Pipelined reads/s, millions | 5.5, 5.6, 5.8 | 4.9, 7.3 |
+
+The generator was 6 to 12 s late in the overloaded runs, so these figures rank nothing. The one quiet run of `dense` had a p99 of 336 ms in its first second, and 68 to 201 ms in each later one.
+
+Idle leaves of `rootcast dev --brokers 4 --fanout 2` had 21.3 and 21.5 MiB, of which 17 are file pages, and used 0.025% of a core. Relays had 23 MiB and 0.09%. On another machine, a leaf had 20.7 MiB, and 20.1 with 0.8.0.
+
+## A slow follower, and `wide`
+
+One run each of `--workload degraded --scale local --keys 200000 --warmup 2s --duration 6s --phases follower_delay,follower_cpu,follower_bandwidth`. No call failed.
+
+| Handoff p99, ms | Healthy | From 1.2 s on: delay, CPU, link | Each second with the capped link | Steal time |
+|---|---|---|---|---|
+| Three members | 16 | 18, 20, **82** | 270, 20, 14, 16, **109**, 15 | 8.6% |
+| Five members | 26 | 22, 17, 17 | 401, 20, 17, 20, 16, 16 | 6.0% |
+
+So the relays left within the first two seconds. The second with 109 ms may be steal time, since single seconds without a slowdown had 65 to 109 ms too. That was not checked.
+
+One pair of `wide` had a p50 / p99 of 7.4 / 53 ms, against 6.5 / 35 with 0.8.0, with 0.8% of steal time and a generator that was 5 ms late at p99. Both are far above [earlier runs](peak-tail.md#attempts-without-a-gain), which had a longer measured time.
+
+## Not measured on the final code
+
+The listing beside traffic, `jobs` and `zipf` with 50M keys, pipelines on a quiet machine, the peers' Latest reads, and the baseline at `dense` and `wide`.
+
+## Operation costs
+
+The table of [docs/operation-costs.md](../docs/operation-costs.md) was measured again, beside tests on the other cores, and its runs differ by up to six times. An earlier build of 0.9.0 had lower medians in 11 of 13 cases:
+most of all `append-30KiB-values` (120 ms, now 551), `list` (845, now 1,519) and `expire` (8,817, now 13,981). The builds were not alternated, so noise and a loss cannot be told apart. The backup and the restore were not repeated.
