@@ -89,7 +89,11 @@ So [the loss against 0.8.0](commit-path-figures.md#the-loss-in-saturate) remains
 | Largest member, GiB | 2.7, 4.2, 5.4 | 2.3, 2.3, 2.2 |
 
 The runs of [peak-tail.md](peak-tail.md) had 100,000 reads/s, and these have the scale's 2M. The two bad runs were still catching up with the warm-up's backlog.
-The cause was not traced, and no earlier build of 0.9.0 was compared.
+The cause was not traced.
+
+A further machine ran the same command in four pairs, each build under its own generator, with under 1% of steal time. The release had a p99 of 122, 107, 88 and 73 ms.
+"server: copy every commit that waits for a reservation" ran first in each pair, and had 6,029 ms with 15,044 failures, and then 176, 111 and 91.
+So the release's last changes did not cause the bad runs. But there the earlier build had touched the memory first, while in the bad runs the release's members were the first to need that much. First uses of memory remain the suspect.
 
 ## A starved machine
 
