@@ -17,3 +17,8 @@ A model that read the audit listed these. Each repair was tried with a planted b
 - A cached Redis `GET` that does not raise the session's token is still not detected. By reading, no client can observe it: that session reads only
   through the broker whose cache answered, and `ROOTCAST.TOKEN` returns that broker's current version.
 - Both of the missed bugs [have checks now](restored-test-checks.md).
+
+## A slow log that was not slow
+
+`slow-commits-starve-barrier` delayed `fdatasync`, which a direct write does not call. So it delayed only the appends that passed through the page cache, and once aborted because its probe was not among them.
+It now delays every `pwrite64` to a log segment, with the same delay and deadline. Three runs passed in 17 to 31 s, where four runs of the old script took 12 s.
