@@ -127,6 +127,8 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 - In `exchange` on 0.8.0, 62,500 ranks on each broker all failed with `overloaded`, from its memory for requests. [baselines-0.8.0.md](baselines-0.8.0.md) has the command.
 - `test_polled_watch_completes_batch` failed once on a busy machine, and its message was not kept. It passed beside 8, 24 and 56 busy loops on two cores, and in 24 runs with
   random pauses of the nodes. Batches also completed with link delays above the poll's timeout, and with a paused follower. At 56 loops it took 127 s for two deadlines of 60 s and its commits, so the deadline is the first suspect.
+- `group-change-misses-sigterm` failed once beside the other scenarios: 1 of 73 jobs took the grace period of 3 s to end. The script measures only that time, so a missed SIGTERM and a stall look alike.
+  It passed in the previous full run, and in five concurrent runs afterwards. It starts no PMIx helper, so it does not reach the skipped scan of `/proc`. The cause is unknown, and the script is unchanged.
 - Under the default limit, a heavy user's single caller with a timeout of 30 ms, on a broker of its own, sometimes falls from 650 commits a second to 9. [The check of rates](promise-check-0.9.0-clients-and-rates.md) saw that in 1 of 8 periods.
 
 ## The regression scripts of 0.4.0, on 0.9.0
