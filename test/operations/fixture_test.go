@@ -27,6 +27,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/node/rosterfile"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
@@ -37,6 +38,7 @@ const (
 	fixtureBackupName   = "backup"        // a backup of the final state; release 0.1.0 has none
 	fixtureClusterName  = "cluster.toml"  // the cluster file, from release 0.4.0 on
 	fixtureSessionName  = "session"       // the session file of the last commit, from release 0.4.0 on
+	fixtureRosterName   = "roster.json"   // the broker's roster file, from release 0.9.0 on
 )
 
 // fixtureQuotaBytes is the quota of each phase's "granted/" prefix.
@@ -93,6 +95,9 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 			requireEqualEntries(t, d.listStore(d.openSession(d.Brokers[0])), expected.Entries)
 			if expected.Status.FeatureLevel >= uint32(statemachine.LevelIsolation) {
 				d.checkFixtureFiles(files, expected.Status)
+			}
+			if expected.Status.FeatureLevel >= uint32(statemachine.LevelCapacity) {
+				d.checkFixtureRoster(files)
 			}
 			for _, phase := range expected.Phases {
 				d.completeFixtureRound(phase.Prefix+"open", expected)
@@ -206,16 +211,28 @@ func (d *deployment) openUserSession(uid uint32) *client.Session {
 	return connection.NewSession()
 }
 
+// extractFile returns the path of a copy of a file in archive.
+func (d *deployment) extractFile(archive fs.FS, name string) string {
+	contents, err := fs.ReadFile(archive, name)
+	requireNoError(d.T, err)
+	extractedPath := filepath.Join(d.T.TempDir(), name)
+	d.writeFile(extractedPath, string(contents))
+	return extractedPath
+}
+
+// checkFixtureRoster requires the roster file of archive to load, with the denial of addAndRemoveLearner.
+func (d *deployment) checkFixtureRoster(archive fs.FS) {
+	file := rosterfile.File{Path: d.extractFile(archive, fixtureRosterName)}
+	requireNoError(d.T, json.Unmarshal([]byte(d.readFile(file.Path)), &file)) // sets Scope
+	roster, err := file.Load()
+	if err != nil || roster == nil || len(roster.Members) != len(d.Members) || len(roster.Denials) != 1 {
+		d.T.Errorf("Load of the roster file returned %+v, %v; expected %d members and one denial", roster, err, len(d.Members))
+	}
+}
+
 // checkFixtureFiles checks the cluster file and the session file of archive.
 func (d *deployment) checkFixtureFiles(archive fs.FS, status client.Status) {
-	extractFile := func(name string) string {
-		contents, err := fs.ReadFile(archive, name)
-		requireNoError(d.T, err)
-		extractedPath := filepath.Join(d.T.TempDir(), name)
-		d.writeFile(extractedPath, string(contents))
-		return extractedPath
-	}
-	cluster, err := config.Load(extractFile(fixtureClusterName))
+	cluster, err := config.Load(d.extractFile(archive, fixtureClusterName))
 	requireNoError(d.T, err)
 	for index, old := range status.Members {
 		if member := cluster.Members[index]; member.Name != old.Name || member.Address != old.Address {
@@ -223,7 +240,7 @@ func (d *deployment) checkFixtureFiles(archive fs.FS, status client.Status) {
 		}
 	}
 	requireContains(d.T, testcluster.RunCommand(d.T, 0, testcluster.BuildBinary(d.T), "get", fixtureSessionName,
-		"--endpoint", d.Brokers[0].Endpoint, "--session", extractFile(fixtureSessionName)), "written")
+		"--endpoint", d.Brokers[0].Endpoint, "--session", d.extractFile(archive, fixtureSessionName)), "written")
 }
 
 // listMissingRanks returns the ranks that the stored rounds of openBarrierRound lack.

@@ -14,10 +14,13 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/cli/devcluster"
 	"holloway.example/rootcast/internal/harness/testcluster"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/node/rosterfile"
 )
 
 var fixtureOutput = flag.String("write-fixture", "", "`FILE` to which TestWriteFixture archives a store of -previous-binary")
@@ -34,6 +37,9 @@ func TestWriteFixture(t *testing.T) {
 	expected.Phases = append(expected.Phases, d.writeFixturePhase("checkpoint/", 54321))
 	d.addAndRemoveLearner()
 	d.waitForCheckpoints()
+	// The next checkpoints add runs to the bases that the earlier ones wrote.
+	d.CommitOperations(d.openSession(d.Brokers[0]), client.DeletePrefixOperation("checkpoint/copied/"), client.DeleteOperation("checkpoint/keys/0/008"))
+	d.waitForCheckpoints()
 	d.stopNodes(d.Members...)
 
 	// The default threshold leaves the second phase in the log.
@@ -49,6 +55,8 @@ func TestWriteFixture(t *testing.T) {
 	testcluster.RunCommand(t, 0, *previousBinary, "put", fixtureSessionName, "written",
 		"--endpoint", d.Brokers[0].Endpoint, "--session", filepath.Join(staging, fixtureSessionName))
 	d.writeFile(filepath.Join(staging, fixtureClusterName), d.readFile(d.ClusterFile))
+	rosterPath := filepath.Join(filepath.Dir(d.Brokers[0].Endpoint), d.Brokers[0].Name+rosterfile.Extension)
+	d.writeFile(filepath.Join(staging, fixtureRosterName), d.readFile(rosterPath))
 	expected.Entries = d.listStore(session)
 	expected.Status = d.waitForEqualRoots()
 	d.runPreviousAdminCommand(0, "backup", filepath.Join(staging, fixtureBackupName))
@@ -72,13 +80,14 @@ func (d *deployment) runPreviousAdminCommand(expectedStatus int, arguments ...st
 	return testcluster.RunCommand(d.T, expectedStatus, slices.Concat([]string{*previousBinary}, arguments, []string{"--cluster", d.ClusterFile})...)
 }
 
-// addAndRemoveLearner commits two membership changes. The learner never starts.
+// addAndRemoveLearner commits two membership changes and a denial. The learner never starts.
 func (d *deployment) addAndRemoveLearner() {
 	original := d.readFile(d.ClusterFile)
 	d.writeFile(d.ClusterFile, original+fmt.Sprintf("\n[[members]]\nname = \"learner\"\naddress = %q\nlearner = true\n", d.reserveAddress()))
 	d.waitForVoters(d.Members...)
 	requireContains(d.T, d.runPreviousAdminCommand(retryableStatus, "member", "add", "learner", "--timeout", "3s"), "Waiting for the learner")
 	d.runPreviousAdminCommand(0, "member", "remove", "learner")
+	d.runPreviousAdminCommand(0, "cert", "deny", "learner")
 	d.writeFile(d.ClusterFile, original)
 }
 
@@ -87,6 +96,7 @@ func (d *deployment) writeFixturePolicy(phase *fixturePhase) {
 	user := fmt.Sprint(phase.User)
 	d.runPreviousAdminCommand(0, "grant", user, phase.Prefix+"granted/", "--quota", fmt.Sprint(fixtureQuotaBytes))
 	d.runPreviousAdminCommand(0, "grant", user, phase.Prefix+"keys/", "--read-only")
+	d.runPreviousAdminCommand(0, "grant", user, phase.Prefix+"limited/", "--rate", "1000")
 	session := d.openUserSession(phase.User)
 	lease, err := session.GrantLease(d.Ctx, time.Hour)
 	requireNoError(d.T, err)
@@ -136,9 +146,30 @@ func (d *deployment) writeFixturePhase(prefix string, uid uint32) fixturePhase {
 	phase.BarrierSession = session.State()
 	phase.BarrierToken, err = session.Barrier(d.Ctx, prefix+"released", 0, 1)
 	requireNoError(t, err)
+	d.writeFixtureCollections(prefix)
 	d.openBarrierRound(prefix + "open")
 	d.writeFixturePolicy(&phase)
 	return phase
+}
+
+// writeFixtureCollections uses the operations and the kinds of round that feature level 7 added.
+func (d *deployment) writeFixtureCollections(prefix string) {
+	session := d.openSession(d.Brokers[0])
+	d.CommitOperations(session, client.PutSequentialOperation(prefix+"queue/", []byte("first")), client.PutSequentialOperation(prefix+"queue/", []byte("second")),
+		client.PutIfAbsentOperation(prefix+"chunked", nil), client.PutIfPresentOperation(prefix+"keys/0/012", []byte("replaced")))
+	d.CommitOperations(session, client.MoveOperation(prefix+"queue/", prefix+"moved/", 1))
+	d.CommitOperations(session, client.CopyOperation(prefix+"keys/0/", prefix+"copied/", 5))
+	d.CommitOperations(session, client.DeleteRangeOperation(prefix+"keys/3/100", prefix+"keys/3/120"))
+	var ranks errgroup.Group
+	for rank := range 2 {
+		session := d.openSession(d.Brokers[0])
+		ranks.Go(func() error {
+			_, fenceErr := session.Fence(d.Ctx, prefix+"fence", rank, 2, client.AddOperation(prefix+"fenced", 1))
+			_, gatherErr := session.Allgather(d.Ctx, prefix+"gather", rank, 2, []byte{byte(rank)})
+			return errors.Join(fenceErr, gatherErr)
+		})
+	}
+	requireNoError(d.T, ranks.Wait())
 }
 
 // openBarrierRound leaves a round of size 3 that lacks only rank 2.
