@@ -15,7 +15,7 @@ extern "C" {
 #endif
 #pragma GCC visibility push(default)
 
-#define ROOTCAST_VERSION "0.9.0"
+#define ROOTCAST_VERSION "0.10.0"
 
 // Errors
 

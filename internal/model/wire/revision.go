@@ -9,8 +9,10 @@ const (
 	OldestRevision = 5
 	// RevisionCapacity is that of release 0.9.0.
 	RevisionCapacity = 6
+	// RevisionIntegrity is that of release 0.10.0.
+	RevisionIntegrity = 7
 	// Revision is this build's.
-	Revision = RevisionCapacity
+	Revision = RevisionIntegrity
 )
 
 // UpgradeStep ends the refusal of a node below OldestRevision.

@@ -8,7 +8,7 @@ import (
 )
 
 // number is the newest release in CHANGELOG.md.
-const number = "0.9.0"
+const number = "0.10.0"
 
 // FormatVersion returns the release number, with the commit's time and hash if go build recorded them:
 // "0.2.0+20270108060812.9161cda". That is a semantic version, and also a Debian version that sorts by time.

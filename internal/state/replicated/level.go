@@ -22,11 +22,13 @@ const (
 	LevelProvenance
 	// LevelCapacity adds conditional puts, bounds the store by its members' memory, and distrusts the writers of older TTLs.
 	LevelCapacity
+	// LevelIntegrity is that of release 0.10.0. docs/formats.md lists its rules.
+	LevelIntegrity
 
 	// OldestServingLevel is that of release 0.8.0. The lower levels only replay what earlier releases have logged.
 	OldestServingLevel = LevelProvenance
 	// NewestLevel is the highest level that this build applies.
-	NewestLevel = LevelCapacity
+	NewestLevel = LevelIntegrity
 )
 
 // The predicates below select the rules of the levels below OldestServingLevel. No store serves at them, so they only replay what

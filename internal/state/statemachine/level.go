@@ -20,6 +20,7 @@ const (
 	LevelAccounting     = replicated.LevelAccounting
 	LevelProvenance     = replicated.LevelProvenance
 	LevelCapacity       = replicated.LevelCapacity
+	LevelIntegrity      = replicated.LevelIntegrity
 	OldestServingLevel  = replicated.OldestServingLevel
 	NewestLevel         = replicated.NewestLevel
 )
