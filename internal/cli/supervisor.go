@@ -101,7 +101,7 @@ func superviseProgram(argv []string, control controlSocket) (exit proctree.Exit,
 		})
 	}()
 	<-termination.terminated.Done()
-	tree.Terminate(termination.killed)
+	tree.Terminate(termination.killed, nil)
 	exit = <-programExit
 	if termination.isExpired.Load() {
 		control.sendExpiry()

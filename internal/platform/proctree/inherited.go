@@ -3,9 +3,6 @@ package proctree
 import (
 	"math"
 	"os"
-	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -31,13 +28,15 @@ func setLimitMarker() limitMarker {
 }
 
 // isAbsentFrom reports whether the process pid is known to lack the marker.
-func (m limitMarker) isAbsentFrom(pid int) bool { return m != 0 && readLockLimit(pid) > uint64(m) }
+func (m limitMarker) isAbsentFrom(pid int) bool {
+	return m != 0 && readLimit(pid, unix.RLIMIT_LOCKS) > uint64(m)
+}
 
-// readLockLimit returns the RLIMIT_LOCKS of the process pid, or 0 if it is unknown.
-func readLockLimit(pid int) uint64 {
+// readLimit returns the soft value of RLIMIT_LOCKS or RLIMIT_RTTIME of the process pid, or 0 if it is unknown.
+func readLimit(pid, resource int) uint64 {
 	// prlimit(2) fails for a set-group-ID program, and /proc for a hidden process.
 	var limit unix.Rlimit
-	if unix.Prlimit(pid, unix.RLIMIT_LOCKS, nil, &limit) == nil {
+	if unix.Prlimit(pid, resource, nil, &limit) == nil {
 		return limit.Cur
 	}
 	process, err := procfs.NewProc(pid)
@@ -45,7 +44,22 @@ func readLockLimit(pid int) uint64 {
 		return 0
 	}
 	limits, _ := process.Limits()
+	if resource == unix.RLIMIT_RTTIME {
+		return limits.RealtimeTimeout
+	}
 	return limits.FileLocks
+}
+
+func (t *Tree) listInheritedProcesses() map[int]uint64 {
+	startTimes := map[int]uint64{}
+	for _, inherited := range t.listProcesses() {
+		if inherited.parentPID == os.Getpid() {
+			startTimes[inherited.pid] = 0
+		} else if stat, err := readStat(inherited.pid); err == nil {
+			startTimes[inherited.pid] = stat.Starttime
+		}
+	}
+	return startTimes
 }
 
 // ExcludeChild removes a child that the caller has started without Start from the tree.
@@ -53,40 +67,23 @@ func (t *Tree) ExcludeChild(pid int) {
 	t.startMutex.Lock()
 	defer t.startMutex.Unlock()
 	if matchesChild(unix.P_PID, pid) {
-		t.inherited = append(t.inherited, procfs.ProcStat{PID: pid, PPID: os.Getpid()})
+		t.inherited[pid] = 0
 	}
 }
 
-// mayHaveProcesses is a test for an empty tree that needs no scan of /proc. The caller holds startMutex.
-//
-// A thread's list of children can omit one only if another is reaped meanwhile, or if a thread with children exits. The lock
-// prevents the first, and the Go runtime ends only threads that a goroutine leaves locked.
-func (t *Tree) mayHaveProcesses() bool {
-	if hasAny := hasChildren(); !hasAny || len(t.inherited) == 0 {
-		return hasAny
+// isInherited takes a child of the caller. The caller holds startMutex.
+func (t *Tree) isInherited(pid int) bool {
+	startTime, isListed := t.inherited[pid]
+	if !isListed || startTime == 0 {
+		return isListed
 	}
-	threads, err := os.ReadDir("/proc/self/task")
-	return err != nil || slices.ContainsFunc(threads, func(thread os.DirEntry) bool {
-		// The file exists only with CONFIG_PROC_CHILDREN.
-		children, err := os.ReadFile("/proc/self/task/" + thread.Name() + "/children")
-		return err != nil || slices.ContainsFunc(strings.Fields(string(children)), func(field string) bool {
-			pid, _ := strconv.Atoi(field)
-			return !t.isInherited(procfs.ProcStat{PID: pid})
-		})
-	})
-}
-
-// isInherited takes a child of the caller, whose Starttime is 0 if it is unknown.
-func (t *Tree) isInherited(child procfs.ProcStat) bool {
-	return slices.ContainsFunc(t.inherited, func(other procfs.ProcStat) bool {
-		// The ID of a child is not reused before reapChildren has removed it. That of a deeper descendant can be.
-		return other.PID == child.PID && (other.PPID == os.Getpid() || other.Starttime == child.Starttime)
-	})
+	stat, _ := readStat(pid)
+	return stat.Starttime == startTime
 }
 
 // isUnrelatedChild reports whether a child of the caller is neither a program of Start nor an orphan of one. The caller holds startMutex.
-func (t *Tree) isUnrelatedChild(child procfs.ProcStat) bool {
+func (t *Tree) isUnrelatedChild(child process) bool {
 	t.exitsMutex.Lock()
 	defer t.exitsMutex.Unlock()
-	return t.exits[child.PID] == nil && (t.isInherited(child) || t.marker.isAbsentFrom(child.PID))
+	return t.exits[child.pid] == nil && (t.isInherited(child.pid) || t.marker.isAbsentFrom(child.pid))
 }

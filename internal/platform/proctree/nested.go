@@ -3,7 +3,6 @@ package proctree
 import (
 	"strconv"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,29 +21,16 @@ func announceTree() {
 	}
 }
 
-// findNestedTargets takes a result of listProcesses, and returns the IDs and negated group IDs of the processes in nested trees.
-func findNestedTargets(processes []procfs.ProcStat) map[int]bool {
-	isNested, markers := map[int]bool{}, map[int]limitMarker{}
-	for _, process := range processes {
-		if marker, hasTree := markers[process.PPID]; isNested[process.PPID] || hasTree && !marker.isAbsentFrom(process.PID) {
-			isNested[process.PID], isNested[-process.PGRP] = true, true
-		} else if marker, hasTree := findNestedTree(process.PID); hasTree {
-			markers[process.PID] = marker
-		}
-	}
-	return isNested
-}
-
-// findNestedTree reports whether the process pid has a Tree. Its children that lack the marker are not in that Tree.
-func findNestedTree(pid int) (marker limitMarker, isFound bool) {
+// findNestedTree returns nil unless the process pid has a Tree. Its children that lack the marker are not in that Tree.
+func findNestedTree(pid int) *limitMarker {
 	descriptor, err := openProcessDirectory(strconv.Itoa(pid))
 	if err != nil {
-		return 0, false
+		return nil
 	}
 	defer unix.Close(descriptor)
 	lock := unix.Flock_t{Type: unix.F_WRLCK}
 	if unix.FcntlFlock(uintptr(descriptor), unix.F_GETLK, &lock) != nil || int(lock.Pid) != pid {
-		return 0, false
+		return nil
 	}
-	return limitMarker(readLockLimit(pid)), true
+	return new(limitMarker(readLimit(pid, unix.RLIMIT_LOCKS)))
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,11 +17,9 @@ import (
 )
 
 const (
-	pollInterval = 20 * time.Millisecond
-	// scanInterval is longer, because a scan reads a file for each process of the machine.
-	scanInterval = 500 * time.Millisecond
-	// maxProbeCount bounds the process IDs that one pass probes with waitid(2).
-	maxProbeCount = 4096
+	// The interval between walks grows from minPollInterval to maxPollInterval while they find nothing new.
+	minPollInterval = time.Millisecond
+	maxPollInterval = 500 * time.Millisecond
 	// signalStatusBase plus a signal's number is a shell's status for a program that the signal killed.
 	signalStatusBase = 128
 )
@@ -32,14 +29,13 @@ const (
 // The process is a child subreaper (prctl(2)), so neither setsid nor the exit of a parent takes a process out of
 // the tree. The Tree reaps every child from then on: the process must have one Tree, and must not call exec.Cmd.Wait.
 type Tree struct {
-	// inherited holds the children from before New, such as a shell's process substitutions. startMutex guards it.
-	inherited []procfs.ProcStat
+	// inherited holds the descendants from before New, such as a shell's process substitutions. startMutex guards it.
+	// The value is the start time of a deeper descendant, whose ID can be reused, and 0 for a child.
+	inherited map[int]uint64
 	// marker is set only if the caller had children at New.
 	marker limitMarker
 	// initialGroupID is the caller's process group at New, which can have processes from outside the tree.
 	initialGroupID int
-	// hidden is nil if /proc shows every process.
-	hidden *hiddenProcesses
 
 	// startMutex is held for reading during each Start, so that no child is reaped or missed before it is in exits.
 	startMutex    sync.RWMutex
@@ -49,6 +45,8 @@ type Tree struct {
 	// exits has the started programs that are not reaped, by process ID.
 	exits          map[int]chan<- Exit
 	hasSentSIGTERM atomic.Bool
+	// survivors has the children that were reaped after Terminate began, and that SIGTERM did not kill. startMutex guards it.
+	survivors map[int]bool
 	// reaped wakes Terminate when the last child has been reaped.
 	reaped chan struct{}
 }
@@ -79,10 +77,9 @@ func New() (*Tree, error) {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return nil, fmt.Errorf("become a child subreaper: %w", err)
 	}
-	t := &Tree{exits: map[int]chan<- Exit{}, reaped: make(chan struct{}, 1), initialGroupID: syscall.Getpgrp()}
+	t := &Tree{exits: map[int]chan<- Exit{}, survivors: map[int]bool{}, reaped: make(chan struct{}, 1), initialGroupID: syscall.Getpgrp()}
 	announceTree()
-	t.hidden = newHiddenProcesses()
-	t.inherited = t.listProcesses()
+	t.inherited = t.listInheritedProcesses()
 	if hasChildren() {
 		t.marker = setLimitMarker()
 	}
@@ -136,7 +133,10 @@ func (t *Tree) reapChildren() {
 		if pid <= 0 {
 			break
 		}
-		t.inherited = slices.DeleteFunc(t.inherited, func(other procfs.ProcStat) bool { return other.PID == pid })
+		delete(t.inherited, pid)
+		if t.isTerminating && status.Signal() != syscall.SIGTERM {
+			t.survivors[pid] = true
+		}
 		if exit, isProgram := t.exits[pid]; isProgram {
 			exit <- Exit{status}
 			delete(t.exits, pid)
@@ -145,6 +145,12 @@ func (t *Tree) reapChildren() {
 	if !hasChildren() && len(t.reaped) == 0 {
 		t.reaped <- struct{}{}
 	}
+}
+
+func (t *Tree) hasOutlivedSIGTERM(pid int) bool {
+	t.startMutex.RLock()
+	defer t.startMutex.RUnlock()
+	return t.survivors[pid]
 }
 
 // SignalPrograms sends a signal to the running programs of Start, and not to their descendants.
@@ -162,56 +168,4 @@ func hasChildren() bool { return matchesChild(unix.P_ALL, 0) }
 func matchesChild(idType, id int) bool {
 	err := unix.Waitid(idType, id, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil)
 	return !errors.Is(err, unix.ECHILD)
-}
-
-// listProcesses returns parents before their children.
-// It includes zombies, and none is reaped meanwhile. So a scan that misses a new process still finds an ancestor of it.
-func (t *Tree) listProcesses() []procfs.ProcStat {
-	t.startMutex.RLock()
-	defer t.startMutex.RUnlock()
-	if !t.mayHaveProcesses() {
-		return nil
-	}
-	lastPID := readLastPID()
-	processes, _ := procfs.AllProcs()
-	childrenByParent, isVisible := map[int][]procfs.ProcStat{}, map[int]bool{}
-	for _, process := range processes {
-		// Stat fails for a process that has been reaped.
-		stat, err := process.Stat()
-		isVisible[process.PID] = err == nil
-		if err == nil {
-			childrenByParent[stat.PPID] = append(childrenByParent[stat.PPID], stat)
-		}
-	}
-	descendants := slices.Concat(childrenByParent[os.Getpid()], t.hidden.listChildren(isVisible))
-	descendants = slices.DeleteFunc(slices.Concat(listNewChildren(lastPID, isVisible), descendants), t.isUnrelatedChild)
-	for index := 0; index < len(descendants); index++ {
-		descendants = append(descendants, childrenByParent[descendants[index].PID]...)
-	}
-	return descendants
-}
-
-func readLastPID() int { return readLastField("/proc/loadavg") }
-
-// listNewChildren returns the children with IDs after lastPID that are not in isListed, newest first.
-// A process that starts its successor and exits can be faster than every scan of /proc.
-func listNewChildren(lastPID int, isListed map[int]bool) (children []procfs.ProcStat) {
-	// Each pass covers the IDs that were allocated during the previous one, and so is shorter.
-	const passCount = 3
-	for range passCount {
-		previousPID := lastPID
-		lastPID = readLastPID()
-		for pid := max(previousPID, lastPID-maxProbeCount) + 1; pid <= lastPID; pid++ {
-			if isListed[pid] || !matchesChild(unix.P_PID, pid) {
-				continue
-			}
-			if process, err := procfs.NewProc(pid); err == nil {
-				if stat, err := process.Stat(); err == nil {
-					children = append(children, stat)
-				}
-			}
-		}
-	}
-	slices.Reverse(children)
-	return children
 }

@@ -2,63 +2,145 @@ package proctree
 
 import (
 	"context"
+	"os"
 	"slices"
 	"syscall"
 
-	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
-// sigtermSender sends one SIGTERM to each process of a tree, as if at one instant: it stops them all first.
-// So every later process was created by one that had the signal, and is a step of its response.
+// sigtermSender sends one SIGTERM to each process of a tree that keeps running and forking, and none to a *step*:
+// a process that is created in response to the signal, such as to write a checkpoint.
+//
+// Each process gets an origin mark just before its signal, which its later descendants inherit. They are steps
+// unless that process dies of the signal without having handled it. No rule depends on how soon a process is found.
+// See journal/sigterm-without-stopping.md.
 type sigtermSender struct {
 	tree *Tree
-	// signaled has the process IDs, and the negated group IDs, that have had SIGTERM.
-	signaled map[int]bool
-	// hiddenCandidates is the result of getCandidates while the tree was stopped.
-	hiddenCandidates map[int]bool
+	// recipients has the processes that have had their SIGTERM, by ID.
+	recipients map[int]*recipient
 }
 
-// HasSentSIGTERM changes to true while Terminate has the tree stopped, so it orders the processes' actions and their SIGTERM.
+type recipient struct {
+	// isSettled is set once the process has received the signal or has exited. Until then it may be forking a worker.
+	isSettled bool
+	// isResponding is set once the process is known to handle, ignore or wait for SIGTERM.
+	isResponding bool
+	// nestedTree is set if the process has a Tree, to which it forwards the signal.
+	nestedTree *limitMarker
+	// earlyChildren replaces the mark of a process whose limits the caller may not change.
+	earlyChildren []process
+	isUnmarked    bool
+}
+
+// HasSentSIGTERM changes to true before Terminate sends its first signal, and so before any step exists.
 func (t *Tree) HasSentSIGTERM() bool { return t.hasSentSIGTERM.Load() }
 
-func (s *sigtermSender) signalTree(ctx context.Context) {
-	stopper := treeStopper{states: map[int]*stopState{}}
-	defer stopper.continueProcesses()
-	var isNested map[int]bool
-	processes := stopper.stopProcesses(ctx, func() []procfs.ProcStat {
-		processes := s.tree.listProcesses()
-		isNested = findNestedTargets(processes)
-		return slices.DeleteFunc(processes, func(process procfs.ProcStat) bool { return isNested[process.PID] })
-	})
-	s.hiddenCandidates = s.tree.hidden.getCandidates()
-	s.tree.hasSentSIGTERM.Store(true)
-	var targets []int
-	for _, process := range processes {
-		target := s.tree.findTarget(process)
-		if isNested[target] {
-			target = process.PID
+// signalWorkers signals every process that it finds and that is no step. It reports whether a later call can find another.
+func (s *sigtermSender) signalWorkers(ctx context.Context) (isIncomplete bool) {
+	for pid, recipient := range s.recipients {
+		if !recipient.isSettled {
+			s.updateRecipient(pid, recipient)
 		}
-		if !s.signaled[target] {
-			_ = syscall.Kill(target, syscall.SIGTERM)
-			targets = append(targets, target)
-		}
-		s.signaled[target], s.signaled[process.PID] = true, true
+		isIncomplete = isIncomplete || !recipient.isSettled
 	}
-	// The job may be suspended, including its hidden processes and those that the stopper has not reached.
-	stopper.order = append(targets, stopper.order...)
+	previousCount := len(s.recipients)
+	var stoppedPIDs []int
+	s.tree.walk(func(level []process) []process {
+		if ctx.Err() != nil {
+			return nil
+		}
+		level = slices.DeleteFunc(level, s.isExempt)
+		stoppedPIDs = append(stoppedPIDs, s.signalLevel(level)...)
+		return level
+	})
+	// The job may be suspended. Children come first, so that no parent orphans a stopped group by its exit.
+	for _, pid := range slices.Backward(stoppedPIDs) {
+		_ = syscall.Kill(pid, syscall.SIGCONT)
+	}
+	return isIncomplete || len(s.recipients) > previousCount
 }
 
-// signalRevealedProcesses takes a result of listProcesses. It signals those that existed at signalTree, but had a hidden ancestor or were hidden.
-func (s *sigtermSender) signalRevealedProcesses(processes []procfs.ProcStat) {
-	if len(s.hiddenCandidates) == 0 {
-		return
+// isExempt reports whether a process and its descendants are steps, may turn out to be, or belong to a nested Tree.
+func (s *sigtermSender) isExempt(child process) bool {
+	if s.recipients[child.pid] != nil {
+		return false
 	}
-	isNested := findNestedTargets(processes)
-	for _, process := range processes {
-		if s.hiddenCandidates[process.PID] && !isNested[process.PID] && !s.signaled[process.PID] && !s.signaled[-process.PGRP] {
-			s.signaled[process.PID] = true
-			_ = syscall.Kill(process.PID, syscall.SIGTERM)
-			_ = syscall.Kill(process.PID, syscall.SIGCONT)
+	parent, origin := s.recipients[child.parentPID], s.recipients[readOriginMark(child.pid)]
+	if parent != nil && parent.nestedTree != nil && !parent.nestedTree.isAbsentFrom(child.pid) {
+		return true
+	}
+	if parent != nil && parent.isUnmarked && !slices.Contains(parent.earlyChildren, child) {
+		origin = parent
+	}
+	return origin != nil && (origin.isResponding || !origin.isSettled)
+}
+
+// signalLevel returns the IDs of the new recipients that may be stopped. It reads all dispositions first, so that the signals follow each other closely.
+func (s *sigtermSender) signalLevel(level []process) (stoppedPIDs []int) {
+	var pids []int
+	for _, worker := range level {
+		if s.recipients[worker.pid] != nil {
+			continue
 		}
+		state, isVisible := readSignalState(worker.pid)
+		added := &recipient{isResponding: state.isCaught || isWaitingForSignal(worker.pid)}
+		if state.isCaught {
+			added.nestedTree = findNestedTree(worker.pid)
+		}
+		if state.isStopped || !isVisible {
+			stoppedPIDs = append(stoppedPIDs, worker.pid)
+		}
+		s.recipients[worker.pid], pids = added, append(pids, worker.pid)
 	}
+	for _, pid := range pids {
+		added := s.recipients[pid]
+		if setOriginMark(pid) != nil {
+			added.isUnmarked, added.earlyChildren = true, new(childLister).listChildren(pid)
+		}
+		added.isSettled = syscall.Kill(pid, syscall.SIGTERM) != nil
+	}
+	return stoppedPIDs
+}
+
+// updateRecipient settles a recipient that has exited, or that lives although the signal is no longer pending.
+func (s *sigtermSender) updateRecipient(pid int, recipient *recipient) {
+	// The caller's own child is settled once it is reaped, which gives its wait status.
+	isOwnChild := matchesChild(unix.P_PID, pid)
+	state, isVisible := readSignalState(pid)
+	switch {
+	case isReaped(pid), state.isZombie && !isOwnChild:
+		recipient.isSettled = true
+		recipient.isResponding = recipient.isResponding || s.tree.hasOutlivedSIGTERM(pid)
+	case isVisible && !state.isPending && !isExiting(pid):
+		recipient.isSettled, recipient.isResponding = true, true
+	}
+}
+
+// originMarkBase plus a process ID is the origin mark of that process.
+//
+// The mark is the soft value of RLIMIT_RTTIME, which fork and exec preserve. The limit applies only
+// to real-time tasks, and the value is over 35 years of CPU time, so it has no effect.
+const originMarkBase uint64 = 1 << 50
+
+func setOriginMark(pid int) error {
+	var limit unix.Rlimit
+	if err := unix.Prlimit(pid, unix.RLIMIT_RTTIME, nil, &limit); err != nil {
+		return err
+	}
+	if limit.Cur < originMarkBase {
+		return os.ErrExist // The process has a real limit.
+	}
+	limit.Cur = originMarkBase + uint64(pid)
+	return unix.Prlimit(pid, unix.RLIMIT_RTTIME, &limit, nil)
+}
+
+// readOriginMark returns the ID of the process whose mark pid has, or 0.
+func readOriginMark(pid int) (originPID int) {
+	// pidLimit is the kernel's upper bound on pid_max.
+	const pidLimit = 1 << 22
+	if offset := readLimit(pid, unix.RLIMIT_RTTIME) - originMarkBase; offset <= pidLimit {
+		return int(offset)
+	}
+	return 0
 }

@@ -59,8 +59,8 @@ func (t *Tree) FindSocketHolders(inodes ...uint64) (holders []procfs.Proc) {
 	for _, inode := range inodes {
 		isTarget[fmt.Sprintf("socket:[%d]", inode)] = true
 	}
-	for _, stat := range t.listProcesses() {
-		if process, err := procfs.NewProc(stat.PID); err == nil {
+	for _, descendant := range t.listProcesses() {
+		if process, err := procfs.NewProc(descendant.pid); err == nil {
 			if files, _ := process.FileDescriptorTargets(); slices.ContainsFunc(files, func(file string) bool { return isTarget[file] }) {
 				holders = append(holders, process)
 			}

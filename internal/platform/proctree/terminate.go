@@ -6,84 +6,111 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// Terminate sends SIGTERM to every process, and SIGKILL once ctx has ended. It returns
+// Terminate sends SIGTERM to every process, parents first, and SIGKILL once ctx has ended. It returns
 // when no process is left that the caller is permitted to signal. Start fails afterwards.
 //
-// A process that is created after the SIGTERM, such as a step of a checkpoint, gets only SIGKILL.
-// The processes are stopped for a moment. If they share a group with others, the caller must keep it from becoming orphaned: see StartAndLeaveGroup.
-func (t *Tree) Terminate(ctx context.Context) {
+// A process that is created in response to the SIGTERM, such as a step of a checkpoint, gets only SIGKILL.
+// onSent, unless it is nil, is called once the processes that existed at the call have had their SIGTERM.
+func (t *Tree) Terminate(ctx context.Context, onSent func()) {
 	t.startMutex.Lock()
 	t.isTerminating = true
 	t.startMutex.Unlock()
-	sender := sigtermSender{tree: t, signaled: map[int]bool{}}
-	sender.signalTree(ctx)
-	for ctx.Err() == nil {
-		processes := t.listProcesses()
-		sender.signalRevealedProcesses(processes)
-		if !signalTargets(t.findTargets(processes), 0) {
-			break
-		}
+	t.hasSentSIGTERM.Store(true)
+	// A read of /proc can block on a process, which must not delay SIGKILL.
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		t.signalAndWait(ctx, onSent)
+	}()
+	select {
+	case <-exited:
+	case <-ctx.Done():
+	}
+	t.killProcesses()
+}
+
+// signalAndWait returns once no process is left that the caller may signal, or ctx has ended.
+func (t *Tree) signalAndWait(ctx context.Context, onSent func()) {
+	sender := sigtermSender{tree: t, recipients: map[int]*recipient{}}
+	isIncomplete := sender.signalWorkers(ctx)
+	if onSent != nil {
+		onSent()
+	}
+	for interval := minPollInterval; t.hasSignalableProcess(); interval = min(2*interval, maxPollInterval) {
 		select {
 		case <-ctx.Done():
+			return
 		case <-t.reaped:
-		case <-time.After(scanInterval):
+		case <-time.After(interval):
+		}
+		previousCount := len(sender.recipients)
+		isIncomplete = isIncomplete && sender.signalWorkers(ctx)
+		if len(sender.recipients) > previousCount {
+			interval = minPollInterval
 		}
 	}
-	// The scan comes first, because it kills parents first: none must proceed to its next step because its child has died.
-	for t.signalAll(syscall.SIGKILL) {
-		t.killNewestProcesses()
-		time.Sleep(pollInterval)
-	}
 }
 
-// signalAll reports whether any process may remain that the caller is permitted to signal.
-func (t *Tree) signalAll(number syscall.Signal) (mayRemain bool) {
-	return signalTargets(t.findTargets(t.listProcesses()), number)
+func (t *Tree) hasSignalableProcess() (isFound bool) {
+	t.walk(func(level []process) []process {
+		if isFound = slices.ContainsFunc(level, func(descendant process) bool { return sendSignal(descendant.pid, 0) }); isFound {
+			return nil
+		}
+		return level
+	})
+	return isFound
 }
 
-// findTargets returns the arguments of kill(2) that reach processes, in their order.
-func (t *Tree) findTargets(processes []procfs.ProcStat) (targets []int) {
-	isListed := map[int]bool{}
-	for _, process := range processes {
-		if target := t.findTarget(process); !isListed[target] {
-			isListed[target], targets = true, append(targets, target)
+// killProcesses kills each parent before it lists its children. So none proceeds to its next step because its child has died,
+// and none forks afterwards. It walks again at once while it finds new processes, to catch one that starts its successor and exits.
+func (t *Tree) killProcesses() {
+	var previousPIDs map[int]bool
+	for interval := minPollInterval; ; {
+		killedPIDs, hasNewProcess := map[int]bool{}, false
+		t.walk(func(level []process) []process {
+			for _, descendant := range level {
+				if sendSignal(t.findKillTarget(descendant.pid), syscall.SIGKILL) {
+					killedPIDs[descendant.pid], hasNewProcess = true, hasNewProcess || !previousPIDs[descendant.pid]
+				}
+			}
+			return level
+		})
+		if previousPIDs = killedPIDs; len(killedPIDs) == 0 {
+			return
+		}
+		if !hasNewProcess {
+			time.Sleep(interval)
+			interval = min(2*interval, maxPollInterval/16)
 		}
 	}
-	return targets
 }
 
-func (t *Tree) findTarget(process procfs.ProcStat) int {
-	// A signal to a group also reaches the processes that are hidden, or were forked since the scan.
+// findKillTarget returns an argument of kill(2) that reaches the process pid.
+func (t *Tree) findKillTarget(pid int) int {
+	// A signal to a group also reaches the processes that are hidden, or were forked since the walk listed them.
 	// kill(2) reads the IDs 0 and -1 as the caller's group and as all processes.
-	if process.PGRP != syscall.Getpgrp() && process.PGRP != t.initialGroupID && process.PGRP > 1 {
-		return -process.PGRP
+	if groupID, err := syscall.Getpgid(pid); err == nil && groupID != syscall.Getpgrp() && groupID != t.initialGroupID && groupID > 1 {
+		return -groupID
 	}
-	return process.PID
+	return pid
 }
 
-func signalTargets(targets []int, number syscall.Signal) (mayRemain bool) {
-	for _, target := range targets {
-		mayRemain = signalTarget(target, number) || mayRemain
-	}
-	return mayRemain
-}
-
-// signalTarget also returns true for a target that has been reaped since the scan, because it may have left a child.
-func signalTarget(target int, number syscall.Signal) (mayRemain bool) {
+// sendSignal also returns true for a target that has been reaped since the walk listed it, because it may have left a child.
+func sendSignal(target int, number syscall.Signal) (mayRemain bool) {
 	return !errors.Is(syscall.Kill(target, number), syscall.EPERM)
 }
 
 // StartAndLeaveGroup is Start for a command with SysProcAttr, which stays in the caller's process group. The caller
 // leaves that group, so that signals to the group miss it.
 //
-// The kernel sends SIGHUP to a group that becomes orphaned while a member is stopped, as during Terminate. A member's parent in
+// The kernel sends SIGHUP to a group that becomes orphaned while a member is stopped. A member's parent in
 // another group of the same session prevents that. A session leader's group is orphaned from the start, and must stay so.
 // The caller then leaves the session, which it can do only after the start: no process can join a group of another session.
 func (t *Tree) StartAndLeaveGroup(command *exec.Cmd) (exited <-chan Exit, err error) {

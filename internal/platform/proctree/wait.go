@@ -13,7 +13,7 @@ const descendantExitTimeout = 5 * time.Second
 // It returns once none is left, ctx has ended, or descendantExitTimeout has passed.
 func (t *Tree) WaitForDescendants(ctx context.Context) {
 	timeout := time.After(descendantExitTimeout)
-	for t.signalAll(0) {
+	for t.hasSignalableProcess() {
 		select {
 		case <-ctx.Done():
 			return
@@ -21,7 +21,7 @@ func (t *Tree) WaitForDescendants(ctx context.Context) {
 			slog.Warn("terminating the processes that outlast the program: their output may be incomplete", "timeout", descendantExitTimeout)
 			return
 		case <-t.reaped:
-		case <-time.After(scanInterval):
+		case <-time.After(maxPollInterval):
 		}
 	}
 }
