@@ -118,8 +118,9 @@ type launcher struct {
 	stopRunning     context.CancelCauseFunc
 	isPreempted     atomic.Bool
 	monitors, ranks sync.WaitGroup
-	// isInterrupted is set by SIGINT or SIGHUP.
-	isInterrupted atomic.Bool
+	// interrupted ends at SIGINT or SIGHUP.
+	interrupted context.Context
+	interrupt   context.CancelFunc
 	// terminatedRank is the failure of a rank that SIGTERM ended while the job was running. It precedes the node's other failures.
 	terminatedRank atomic.Pointer[JobError]
 	// gracePeriod ends when the node's processes get SIGKILL.
@@ -175,10 +176,11 @@ func Run(ctx context.Context, storeClient *client.Client, session *client.Sessio
 	defer l.fail(nil)
 	l.cleanup, l.stopCleanup = context.WithCancel(context.Background())
 	defer l.stopCleanup()
+	l.interrupted, l.interrupt = context.WithCancel(context.Background())
 	l.gracePeriod, l.kill = context.WithCancel(context.Background())
 	defer l.kill()
 	l.preemptionPublished, l.processesEnded, l.exchange.allExited = make(chan struct{}), make(chan struct{}), make(chan struct{})
-	l.mpich.anyExited = make(chan struct{})
+	l.mpich.anyExited, l.exchange.broken = make(chan struct{}), make(chan struct{})
 	l.refusal = newProgramRefusal(l.rankCount)
 	l.ranks.Go(l.superviseProcesses)
 	l.ranks.Go(l.killRefusedPrograms)
@@ -273,7 +275,7 @@ func (l *launcher) revokeLease(lease *client.Lease) {
 // waitForNodes commits puts, and arrives at a barrier whose ranks are the nodes.
 func (l *launcher) waitForNodes(ctx context.Context, name string, puts ...client.Operation) error {
 	_, err := l.session.Fence(ctx, l.formatName(name), l.NodeIndex, l.Layout.nodeCount, puts...)
-	if aborted, ok := errors.AsType[*client.BarrierError](err); ok && aborted.MissingCount > 0 && errors.Is(err, context.DeadlineExceeded) {
+	if aborted, ok := errors.AsType[*client.BarrierError](err); ok && aborted.MissingCount > 0 && errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 		return fmt.Errorf("%d of %d nodes did not reach barrier %q within %s; missing node indexes: %v",
 			aborted.MissingCount, l.Layout.nodeCount, aborted.Name, l.Timeout, aborted.Missing[:min(len(aborted.Missing), 32)])
 	}
@@ -320,6 +322,13 @@ func (l *launcher) runJob() error {
 		return err
 	}
 	close(l.exchange.allExited)
+	if <-l.preemptionPublished; l.preemption != nil {
+		// The ranks' descendants have the grace period too, and the watch sees a cancellation that ends it.
+		select {
+		case <-l.processesEnded:
+		case <-l.job.Done():
+		}
+	}
 	// After the next barrier, launchers delete their keys.
 	stopWatch()
 	return l.agreeOnOutcome()

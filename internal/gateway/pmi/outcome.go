@@ -7,7 +7,8 @@ package pmi
 //   - A launcher whose rank died of SIGTERM waits for a preemption. Meanwhile its claim in pmi/reserve makes the others wait for its commit.
 //   - A preempted launcher commits the key before the barrier pmi/done. The job has succeeded if the key is absent after it.
 //   - A launcher whose ranks have exited only requests a preemption, in pmi/reserve. One that still has ranks commits it.
-//   - A launcher deletes its node key once it knows the failure. The author of pmi/abort keeps it until no node key is left.
+//   - A launcher deletes its node key once it knows the failure and, in a preempted job, its processes have ended.
+//     The author of pmi/abort keeps it until no node key is left.
 //     So a node key that is gone while its lease lives means that the job was canceled, which also ends a grace period.
 
 import (
@@ -25,7 +26,7 @@ import (
 	"holloway.example/rootcast/client"
 )
 
-// nodePollInterval is how often a launcher that waits at pmi/done checks the next node.
+// nodePollInterval is how often a launcher that waits at pmi/done checks the next node, once its key is gone.
 const nodePollInterval = time.Second
 
 // preemptionRequestPrefix starts a value of pmi/reserve that gives the reason for a requested preemption.
@@ -123,9 +124,8 @@ func (l *launcher) watchExitedNodes() {
 	}
 }
 
-// agreeOnOutcome returns nil if the job, all of whose ranks have exited, has succeeded.
+// agreeOnOutcome returns nil if the job, all of whose ranks have exited, has succeeded. publishPreemption must have returned.
 func (l *launcher) agreeOnOutcome() error {
-	<-l.preemptionPublished
 	if l.preemptionErr != nil {
 		return l.preemptionErr
 	}
@@ -144,18 +144,17 @@ func (l *launcher) agreeOnOutcome() error {
 
 // waitAtLastBarrier waits at pmi/done, unless the next node has died without arriving. A release takes precedence.
 func (l *launcher) waitAtLastBarrier() error {
-	ctx, cancel := l.newRequestContext()
+	ctx, cancel := l.newPeerContext(l.job, l.Timeout)
 	defer cancel()
 	nodeIndex := l.getNextNodeIndex()
 	var isLost atomic.Bool
 	l.monitors.Go(func() {
-		defer cancel()
-		for !isLost.Load() {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(nodePollInterval):
-				isLost.Store(l.hasLeftBeforeLastBarrier(ctx, nodeIndex))
+		// The first delay spares a prompt release the watch. The watch passes a loss around the ring without a delay for each node.
+		for sleepUnlessDone(ctx, nodePollInterval) {
+			_ = l.watchNode(ctx, nodeIndex)
+			if l.hasLeftBeforeLastBarrier(ctx, nodeIndex) {
+				isLost.Store(true)
+				cancel()
 			}
 		}
 	})
@@ -275,16 +274,19 @@ func encodeFailure(failure JobError) []byte {
 // abortJob returns the job's first failure. The launcher on whose node that was deletes the job's keys.
 // Errors are dropped: if the store does not get a commit, the lease expires, which also fails the job.
 func (l *launcher) abortJob() *JobError {
-	ctx, cancel := context.WithTimeout(l.cleanup, max(l.Timeout, cleanupTimeout))
+	timeout := max(l.Timeout, cleanupTimeout)
+	ctx, cancel := context.WithTimeout(l.cleanup, timeout)
 	defer cancel()
 	failure, err := l.publishFailure(ctx)
-	if failure.IsPreemption && l.isInterrupted.Load() {
+	if l.isPreempted.Load() {
+		l.superviseGracePeriod()
+		ctx, cancel = l.newPeerContext(l.cleanup, timeout)
+		defer cancel()
+	}
+	if failure.IsPreemption && l.interrupted.Err() != nil {
 		// The cancellation ends the grace period on the other nodes.
 		_, _ = l.session.DeletePrefix(ctx, l.formatName(""))
 		return failure
-	}
-	if l.isPreempted.Load() && l.isCanceled(ctx) {
-		l.endGracePeriod()
 	}
 	_, _ = l.session.Delete(ctx, l.formatNodeKey(l.NodeIndex))
 	if failure.NodeIndex != l.NodeIndex {
@@ -297,6 +299,21 @@ func (l *launcher) abortJob() *JobError {
 	}
 	_, _ = l.session.DeletePrefix(ctx, l.formatName(""))
 	return failure
+}
+
+// superviseGracePeriod returns once the node's processes have ended, the launcher is interrupted, or its node key is gone.
+// If that is a cancellation, it ends the grace period.
+func (l *launcher) superviseGracePeriod() {
+	ctx, cancel := context.WithCancel(l.interrupted)
+	defer cancel()
+	go func() {
+		<-l.processesEnded
+		cancel()
+	}()
+	_ = l.watchNode(ctx, l.NodeIndex)
+	if l.isCanceled(ctx) {
+		l.endGracePeriod()
+	}
 }
 
 // isCanceled reports whether the launcher's node key was deleted, and not by the end of its lease.

@@ -184,7 +184,7 @@ func (s *pmixServer) sendReply(request messageHeader, data []byte, err error) {
 	if err != nil {
 		reply.Argument = 1
 	}
-	if err != nil && !errors.Is(err, errRankNotFound) {
+	if err != nil && !errors.Is(err, errRankNotFound) && !errors.Is(err, errBarrierBroken) {
 		// The rank gets SIGTERM. Only during a grace period would it go on waiting for the reply.
 		s.fail(err)
 		if !s.isPreempted.Load() {

@@ -1,6 +1,7 @@
 package pmi
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -42,7 +43,7 @@ func (l *launcher) runRank(rank int) error {
 	streamEnded := make(chan struct{})
 	l.ranks.Go(func() {
 		defer close(streamEnded)
-		if err := connection.serve(socket); err != nil {
+		if err := connection.serve(socket); err != nil && !errors.Is(err, errBarrierBroken) {
 			l.fail(err)
 		}
 		if l.isPreempted.Load() {

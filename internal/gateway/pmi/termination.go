@@ -1,6 +1,7 @@
 package pmi
 
 import (
+	"context"
 	"fmt"
 	"syscall"
 	"time"
@@ -14,14 +15,43 @@ func (l *launcher) superviseProcesses() {
 	defer close(l.processesEnded)
 	go l.handleSignals()
 	<-l.running.Done()
-	defer time.AfterFunc(max(l.GracePeriod, terminationTimeout), l.kill).Stop()
+	gracePeriod := max(l.GracePeriod, terminationTimeout)
+	graceTimer := time.AfterFunc(gracePeriod, l.kill)
+	defer graceTimer.Stop()
 	// isPreempted is read late: if a scheduler signals all processes, a rank can die before the launcher has its own SIGTERM.
-	defer time.AfterFunc(terminationTimeout, func() {
+	failureTimer := time.AfterFunc(terminationTimeout, func() {
 		if !l.isPreempted.Load() {
 			l.kill()
 		}
-	}).Stop()
-	l.processes.Terminate(l.gracePeriod)
+	})
+	defer failureTimer.Stop()
+	// Both periods start once the processes have their SIGTERM. Until then the timers bound its sending.
+	l.processes.Terminate(l.gracePeriod, func() {
+		graceTimer.Reset(gracePeriod)
+		failureTimer.Reset(terminationTimeout)
+	})
+}
+
+// newPeerContext bounds a wait for the other launchers by timeout. In a preempted job, they first have their grace period.
+func (l *launcher) newPeerContext(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		defer cancel(context.DeadlineExceeded)
+		if sleepUnlessDone(ctx, timeout) && l.isPreempted.Load() {
+			sleepUnlessDone(ctx, max(l.GracePeriod, terminationTimeout))
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// sleepUnlessDone returns false if ctx ends first.
+func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
 }
 
 // handleSignals outlasts the processes, because the launcher may then still wait for the store.
@@ -45,7 +75,7 @@ func (l *launcher) handleSignals() {
 					l.preemptJob(failure)
 				}
 			default:
-				l.isInterrupted.Store(true)
+				l.interrupt()
 				if requestedPreemption != nil {
 					// Other nodes may have begun their grace period, which abortJob ends only for a preemption.
 					l.preemptJob(requestedPreemption)
