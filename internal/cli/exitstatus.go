@@ -11,7 +11,7 @@ import (
 
 // The exit statuses of a failed command.
 const (
-	exitNotFound       = 1 // also a failed condition, an expired lease or an existing destination key
+	exitNotFound       = 1 // also a failed condition, an expired lease, a lost lock or an existing destination key
 	exitFinalError     = 2
 	exitOutcomeUnknown = 3  // also a success whose result was not recorded
 	exitRetryable      = 75 // EX_TEMPFAIL
@@ -48,7 +48,7 @@ func getExitStatus(err error) int {
 	case client.IsRetryable(err):
 		return exitRetryable
 	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrConditionFailed), errors.Is(err, client.ErrLeaseExpired),
-		errors.Is(err, client.ErrKeyExists):
+		errors.Is(err, client.ErrKeyExists), errors.Is(err, errLockLost):
 		return exitNotFound
 	default:
 		return exitFinalError

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -119,11 +120,15 @@ func runWithLease(command *cobra.Command, argv, environment []string, lease *pro
 	defer stopRenewing()
 	leaseErrors := make(chan error, 1)
 	go func() {
-		leaseErrors <- lease.keepAlive(renewing, setDeadline)
+		err := lease.keepAlive(renewing, setDeadline)
+		leaseErrors <- err
+		if errors.Is(err, errLockLost) {
+			termination.kill() // The next holder may be running.
+		}
 		forwardSignal(syscall.SIGINT)
 	}()
 	// The supervisor has the same deadline, but may be stopped.
-	defer context.AfterFunc(termination.killed, func() { tree.Terminate(termination.killed) })()
+	defer context.AfterFunc(termination.killed, func() { tree.Terminate(termination.killed, nil) })()
 	defer context.AfterFunc(command.Context(), func() { forwardSignal(syscall.SIGINT) })()
 	for {
 		select {
@@ -135,7 +140,7 @@ func runWithLease(command *cobra.Command, argv, environment []string, lease *pro
 			}
 		case exit := <-exited:
 			termination.start(time.Now())
-			tree.Terminate(termination.killed)
+			tree.Terminate(termination.killed, nil)
 			stopRenewing()
 			leaseErr := <-leaseErrors
 			if leaseErr == nil && (control.receiveExpiry() || time.Until(lease.deadline) <= 0) {

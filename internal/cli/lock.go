@@ -17,6 +17,9 @@ const (
 	lockKeyVariable      = "ROOTCAST_LOCK_KEY"
 )
 
+// errLockLost means that the lock's key is gone, so that the next contender holds the lock.
+var errLockLost = errors.New("the lock was lost")
+
 func newLockCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "lock NAME -- PROGRAM [ARGUMENT ...]",
@@ -43,6 +46,7 @@ version of the key ` + lockKeyVariable + `, which exists while the lock is held.
 			if err != nil {
 				return nil, err
 			}
+			lease.lock = lock
 			variables := []string{fmt.Sprint(fencingTokenVariable, "=", lock.FencingToken()), lockKeyVariable + "=" + lock.Key()}
 			// The program must read what earlier holders wrote. Without a token or a session file, it reads at Latest.
 			if _, isSet := os.LookupEnv(tokenVariable); isSet {
@@ -69,4 +73,33 @@ func acquireLock(ctx context.Context, name string, lease *programLease) (*client
 			return nil, err
 		}
 	}
+}
+
+// checkLockKey returns nil if the lock is held at the latest version.
+func checkLockKey(ctx context.Context, session *client.Session, lock *client.Lock) error {
+	entries, err := session.GetMany(ctx, []string{lock.Key()}, client.Latest())
+	if err == nil && !entries[0].Found {
+		return describeLostLock(lock)
+	}
+	return err
+}
+
+// watchLockKey returns an error as soon as the lock's key is deleted, or the user loses its grant.
+// It returns nil after any other end of the watch, which leaves the check at each renewal.
+func watchLockKey(ctx context.Context, session *client.Session, lock *client.Lock) error {
+	for batch, err := range session.Watch(ctx, client.WatchKey(lock.Key())) {
+		switch {
+		case errors.Is(err, client.ErrPermissionDenied):
+			return err
+		case err != nil:
+			return nil //nolint:nilerr // checkLockKey does not depend on the watch.
+		case len(batch.Entries) == 0 && batch.IsReset, len(batch.Entries) > 0 && !batch.Entries[0].Found:
+			return describeLostLock(lock)
+		}
+	}
+	return nil
+}
+
+func describeLostLock(lock *client.Lock) error {
+	return fmt.Errorf("%w: key %q was deleted", errLockLost, lock.Key())
 }

@@ -26,6 +26,8 @@ type programLease struct {
 	ttl time.Duration
 	// deadline is ttl after the last successful grant or renewal was sent.
 	deadline time.Time
+	// lock is the lock of the command "lock", or nil. Its key can end while the lease goes on.
+	lock *client.Lock
 }
 
 func grantProgramLease(ctx context.Context, session *client.Session, ttl time.Duration) (*programLease, error) {
@@ -70,15 +72,41 @@ func (l *programLease) getRenewalDelay() time.Duration {
 func (l *programLease) renewOnce(ctx context.Context) error {
 	deadline := time.Now().Add(l.ttl)
 	resumed, err := l.session.ResumeLease(ctx, l.ID())
-	if err == nil {
-		resumed.Close()
-		l.deadline = deadline
+	if err != nil {
+		return err
 	}
-	return err
+	resumed.Close()
+	if l.lock != nil {
+		// A renewal extends the lock's key only if the user still has its grant afterwards.
+		if err := checkLockKey(ctx, l.session, l.lock); err != nil {
+			return err
+		}
+	}
+	l.deadline = deadline
+	return nil
 }
 
-// keepAlive renews the lease, and passes each new deadline to onDeadline. It returns nil when ctx ends, or an error once the lease may be lost.
+// keepAlive renews the lease, and passes each new deadline to onDeadline. It returns nil when ctx ends, or an error once the lease or its lock may be lost.
 func (l *programLease) keepAlive(ctx context.Context, onDeadline func(time.Time)) error {
+	ctx, stopWatch := context.WithCancel(ctx)
+	defer stopWatch()
+	if l.lock == nil {
+		return l.renewRepeatedly(ctx, onDeadline)
+	}
+	watchErrors := make(chan error, 1)
+	go func() {
+		if err := watchLockKey(ctx, l.session, l.lock); err != nil {
+			watchErrors <- err
+			stopWatch()
+		}
+	}()
+	if err := l.renewRepeatedly(ctx, onDeadline); err != nil || len(watchErrors) == 0 {
+		return err
+	}
+	return <-watchErrors
+}
+
+func (l *programLease) renewRepeatedly(ctx context.Context, onDeadline func(time.Time)) error {
 	for {
 		select {
 		case <-ctx.Done():
