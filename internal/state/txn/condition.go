@@ -38,7 +38,7 @@ func (k *Keyspace) evaluateKeyCondition(condition *kv.Condition, level replicate
 
 // isPrefixUnchanged evaluates a kv.ConditionPrefixUnchangedSince.
 func (k *Keyspace) isPrefixUnchanged(condition *kv.Condition) (isUnchanged bool, err error) {
-	if k.directories.mayHaveDeletedUnder(condition.Key, condition.Version) {
+	if k.directories.mayHaveDeletedUnder(condition.Key, condition.Version, &k.deletions) {
 		return false, nil
 	}
 	isUnchanged = true

@@ -108,7 +108,7 @@ func (k *Keyspace) recordDeletion(name string, isPrefix bool, version uint64, le
 		k.deletions.addRecord(deletion{hashWithTag(name, keyTag), version})
 	}
 	if level >= replicated.LevelCapacity {
-		k.directories.recordDeletion(name, isPrefix, version)
+		k.directories.recordDeletion(name, isPrefix, version, level)
 	}
 }
 

@@ -18,7 +18,8 @@ const (
 
 // directoryTable tells whether a key under a directory may have been deleted after a version. It is empty below replicated.LevelCapacity.
 //
-// It has a record with keyTag for each directory that encloses a deleted key or prefix, and one for each deleted prefix.
+// It has a record with keyTag for each directory that encloses a deleted key or prefix, and one for each deleted directory.
+// The raw prefixes within a directory, such as those of a log's trimming, share a marker. Below replicated.LevelIntegrity each has its own record.
 // Only the newest record of a hash takes room for long, so the deletions in a busy directory do not move the horizon.
 type directoryTable struct {
 	deletionTable
@@ -55,15 +56,30 @@ func findRecordedDirectory(name string) string {
 	return name[:size]
 }
 
+// formatRawPrefixMarker returns the name of the record that all raw prefixes directly within directory share. No directory has such a name.
+func formatRawPrefixMarker(directory string) string { return directory + "*" }
+
 // recordDeletion records the deletion of a key or a prefix at version.
-func (t *directoryTable) recordDeletion(name string, isPrefix bool, version uint64) {
-	if isPrefix {
+func (t *directoryTable) recordDeletion(name string, isPrefix bool, version uint64, level replicated.Level) {
+	directory := findRecordedDirectory(name)
+	switch {
+	case !isPrefix:
+	case level < replicated.LevelIntegrity:
 		t.addDistinctRecord(deletion{hashWithTag(name, len(name)), version})
+	case name == directory:
+		// This record also stands for the directory's own.
+		t.addDistinctRecord(deletion{hashWithTag(name, len(name)), version})
+		directory = findParentDirectory(directory)
+	default:
+		t.addDistinctRecord(deletion{hashWithTag(formatRawPrefixMarker(directory), keyTag), version})
 	}
-	for directory := findRecordedDirectory(name); directory != ""; {
+	for ; directory != ""; directory = findParentDirectory(directory) {
 		t.addDistinctRecord(deletion{hashWithTag(directory, keyTag), version})
-		directory = directory[:strings.LastIndexByte(directory[:len(directory)-1], '/')+1]
 	}
+}
+
+func findParentDirectory(directory string) string {
+	return directory[:strings.LastIndexByte(strings.TrimSuffix(directory, "/"), '/')+1]
 }
 
 func (t *directoryTable) addDistinctRecord(record deletion) {
@@ -92,7 +108,18 @@ func (t *directoryTable) compactRecords() {
 	}
 }
 
-func (t *directoryTable) mayHaveDeletedUnder(directory string, afterVersion uint64) bool {
+// mayHaveDeletedUnder looks up a raw prefix in deletions, if a marker shows that one may cover directory.
+func (t *directoryTable) mayHaveDeletedUnder(directory string, afterVersion uint64, deletions *deletionTable) bool {
 	// A deleted prefix that is longer than the recorded directory has a record there too.
-	return t.mayHaveDeleted(findRecordedDirectory(directory), afterVersion, replicated.LevelCapacity)
+	directory = findRecordedDirectory(directory)
+	if t.mayHaveDeleted(directory, afterVersion, replicated.LevelCapacity) {
+		return true
+	}
+	for ancestor := directory; ancestor != ""; {
+		ancestor = findParentDirectory(ancestor)
+		if t.newestVersions[hashWithTag(formatRawPrefixMarker(ancestor), keyTag)] > afterVersion {
+			return deletions.mayHaveDeleted(directory, afterVersion, replicated.LevelCapacity)
+		}
+	}
+	return false
 }
