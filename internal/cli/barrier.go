@@ -159,7 +159,7 @@ func (f *clientFlags) runBarrierCall(call barrierCall, rank, size int, previousO
 	if aborted, ok := errors.AsType[*client.BarrierError](err); ok && f.isJSON {
 		result := abortedBarrierJSON{MissingCount: aborted.MissingCount, MissingRanks: append([]int{}, aborted.Missing...)}
 		result.AreWritesApplied = errors.Is(err, client.ErrWritesApplied)
-		return errors.Join(err, printJSONLine(f.command.OutOrStdout(), result))
+		return printFailure(f.command, err, result)
 	}
 	if err != nil {
 		return err

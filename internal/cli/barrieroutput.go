@@ -58,7 +58,7 @@ func (m *outputMark) resolvePreviousOutput(ctx context.Context, previousOutput s
 	if err == nil {
 		token, err = os.ReadFile(m.path)
 	}
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(token) == 0 {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(token) == 0 && previousOutput != outputReceived {
 		return nil
 	}
 	if err == nil {
@@ -88,10 +88,11 @@ func (m *outputMark) printAndRemoveRound(ctx context.Context, output io.Writer, 
 	}
 	defer lock.Close()
 	err = printSuccess(token, func() error {
-		if err := m.writeOutput(ctx, output, line, token); err != nil {
+		byteCount, err := m.writeOutput(ctx, output, line, token)
+		if err != nil && byteCount == 0 {
 			return errors.Join(err, m.storeToken(""))
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		return err
@@ -99,32 +100,33 @@ func (m *outputMark) printAndRemoveRound(ctx context.Context, output io.Writer, 
 	return describeLateFailure(token, "the session was not saved", m.removeRound(ctx))
 }
 
-// writeOutput keeps the mark empty while it waits for a full pipe or socket, so that a kill during that wait is not ambiguous.
-func (m *outputMark) writeOutput(ctx context.Context, output io.Writer, line []byte, token client.Token) error {
+// writeOutput returns the number of bytes written. It keeps the mark empty while it waits for a full pipe or socket
+// before the first one, so that a kill during that wait is not ambiguous.
+func (m *outputMark) writeOutput(ctx context.Context, output io.Writer, line []byte, token client.Token) (byteCount int, err error) {
 	if err := errors.Join(syncDirectories(filepath.Dir(m.path)), m.storeToken(token.String())); err != nil {
-		return err
+		return 0, err
 	}
 	if file, isFile := output.(*os.File); isFile {
 		// Only a write can tell that output is full: poll(2) also reports a pipe whose last page has room. The write below repeats any other error.
-		byteCount, err := unix.Pwritev2(int(file.Fd()), [][]byte{line}, -1, unix.RWF_NOWAIT)
-		line = line[max(byteCount, 0):]
+		byteCount, err = unix.Pwritev2(int(file.Fd()), [][]byte{line}, -1, unix.RWF_NOWAIT)
+		byteCount = max(byteCount, 0)
 		if errors.Is(err, unix.EAGAIN) {
 			if err := m.storeToken(""); err != nil {
-				return err
+				return 0, err
 			}
 			if err := waitUntilWritable(ctx, file); err != nil {
-				return err
+				return 0, err
 			}
 			if err := m.storeToken(token.String()); err != nil {
-				return err
+				return 0, err
 			}
 		}
 	}
-	if len(line) == 0 {
-		return nil
+	if byteCount == len(line) {
+		return byteCount, nil
 	}
-	_, err := output.Write(line)
-	return err
+	restCount, err := output.Write(line[byteCount:])
+	return byteCount + restCount, err
 }
 
 func waitUntilWritable(ctx context.Context, file *os.File) error {

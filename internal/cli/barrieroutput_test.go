@@ -82,6 +82,25 @@ func checkNextBarrierDuringOutput(t *testing.T, first, _ commandRunner) {
 	next.Wait()
 }
 
+// partialWriter accepts one byte, like a pipe whose reader exits early.
+type partialWriter struct{}
+
+func (partialWriter) Write([]byte) (int, error) { return 1, io.ErrClosedPipe }
+
+// checkPartialOutput requires that the next command neither resumes nor drops a round whose output may have been received.
+func checkPartialOutput(t *testing.T, first, _ commandRunner) {
+	const name = "partial/ready"
+	arguments := slices.Clip(buildBarrierArguments(name, t.TempDir(), "--endpoint", first.endpoint))
+	var group sync.WaitGroup
+	group.Go(func() { Run(t.Context(), arguments, nil, partialWriter{}, io.Discard) })
+	token := first.expectToken("barrier", name, "--size", "2", "--rank", "1")
+	group.Wait()
+	first.expectFailure(exitOutcomeUnknown, "--previous-output", arguments...)
+	if next := first.completeRound(append(arguments, "--previous-output=received"), io.Discard); next.Version <= token.Version {
+		t.Errorf("the token is %s, expected that of a round after %s", next, token)
+	}
+}
+
 // A pipe whose last page has room accepts a write, although poll(2) reports it as full.
 func TestOutputDoesNotWaitForPartlyFilledPipe(t *testing.T) {
 	reader, writer, err := os.Pipe()
@@ -93,5 +112,6 @@ func TestOutputDoesNotWaitForPartlyFilledPipe(t *testing.T) {
 	testcluster.RequireNoError(t, err)
 	mark := outputMark{path: filepath.Join(t.TempDir(), "mark")}
 	testcluster.RequireNoError(t, os.WriteFile(mark.path, nil, 0o600))
-	testcluster.RequireNoError(t, mark.writeOutput(testcluster.NewContext(t, testcluster.Timeout), writer, []byte("line\n"), client.Token{Store: 1}))
+	_, err = mark.writeOutput(testcluster.NewContext(t, testcluster.Timeout), writer, []byte("line\n"), client.Token{Store: 1})
+	testcluster.RequireNoError(t, err)
 }

@@ -114,7 +114,7 @@ func TestClientCommands(t *testing.T) {
 		{"list without pin", checkListWithoutPin},
 		{"transactions", checkTransactions}, {"session file", checkSessionFile}, {"barrier", checkBarrier}, {"status", checkStatus},
 		{"barrier killed during output", checkBarrierKilledDuringOutput}, {"next barrier during output", checkNextBarrierDuringOutput},
-		{"timeouts", checkTimeoutMessages}, {"terminal", checkTerminalOutput},
+		{"partial output", checkPartialOutput}, {"timeouts", checkTimeoutMessages}, {"terminal", checkTerminalOutput},
 		{"full output", checkFullOutput}, {"future token", checkFutureTokenIsNotSaved}, {"failed save", checkFailedSaveKeepsStatus},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -130,6 +131,12 @@ func printSuccessMessage(command *cobra.Command, format string, arguments ...any
 func printSuccess(token kv.Token, writeOutput func() error) error {
 	catchSIGPIPE()
 	return describeLateFailure(token, "its output was not written", writeOutput())
+}
+
+// printFailure writes the JSON output of a command that failed with err, and returns err. A closed pipe does not replace its exit status.
+func printFailure(command *cobra.Command, err error, result any) error {
+	catchSIGPIPE()
+	return errors.Join(err, printJSONLine(command.OutOrStdout(), result))
 }
 
 // diagnosticWriter catches SIGPIPE during each write, so that a progress message cannot end a command between two steps.

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -94,6 +97,9 @@ func (i *importer) importRecords(input io.Reader) error {
 		if !isOpen {
 			return i.confirmToken(ctx)
 		}
+		if err := i.limitToOrderedKeys(ctx, &batch); err != nil {
+			return i.describeFailure(i.nextLine, err)
+		}
 		if err := i.commitRecords(batch.operations, batch.lineNumbers); err != nil {
 			return err
 		}
@@ -101,6 +107,43 @@ func (i *importer) importRecords(input io.Reader) error {
 			return i.describeFailure(batch.errorLine, batch.err)
 		}
 	}
+}
+
+// limitToOrderedKeys ends batch before a sequential key of a version that the store has not reached.
+// The store's later sequential keys would sort before it, so followers would miss them.
+func (i *importer) limitToOrderedKeys(ctx context.Context, batch *importBatch) error {
+	ctx, cancel := context.WithTimeout(ctx, i.flags.timeout)
+	defer cancel()
+	for index, operation := range batch.operations {
+		version := parseSequentialVersion(operation.Key)
+		if version <= i.session.Token().Version {
+			continue
+		}
+		if _, err := i.session.GetMany(ctx, nil, client.Latest()); err != nil {
+			return err
+		}
+		if latest := i.session.Token().Version; version > latest {
+			batch.err = fmt.Errorf("key %.128q is the sequential key of version %d, and this store is at version %d, so later keys would sort before it: "+
+				"write the values in order with put --sequential", operation.Key, version, latest)
+			batch.operations, batch.errorLine = batch.operations[:index], batch.lineNumbers[index]
+			batch.lineNumbers = batch.lineNumbers[:index]
+			break
+		}
+	}
+	return nil
+}
+
+// sequentialNamePattern matches the last component of a sequential key. A version starts at a time in microseconds, so it has at most 16 digits.
+var sequentialNamePattern = regexp.MustCompile(`^(0000\d{16})(?:\.\d+)?$`)
+
+// parseSequentialVersion returns 0 unless key has the form of a sequential key.
+func parseSequentialVersion(key string) (version uint64) {
+	if index := strings.LastIndexByte(key, '/'); index >= 0 {
+		if match := sequentialNamePattern.FindStringSubmatch(key[index+1:]); match != nil {
+			version, _ = strconv.ParseUint(match[1], 10, 64)
+		}
+	}
+	return version
 }
 
 // confirmToken gives the session a token after an input without records.

@@ -123,6 +123,9 @@ func TestParseRecordNamesTheCause(t *testing.T) {
 		`{"key":"a","value":null}`:                               `"value" and "value_base64"`,
 		`{"key":"a","key_base64":"YQ==","value":""}`:             `"key" and "key_base64"`,
 		`{"key":"","value":""}`:                                  "key is empty",
+		`{"key":"a","Key":"b","value":""}`:                       `unknown field "Key"`,
+		`{"key":"a","value":"","value":"2"}`:                     `repeated field "value"`,
+		`{"key":"a","value":""`:                                  "incomplete JSON object",
 		`{"key":"a","value":1}`:                                  "JSON number",
 		`{"key":"a","value":"","ttl":5}`:                         `unknown field "ttl"`,
 		`{"key":"a","value_base64":"!"}`:                         "illegal base64",
@@ -143,4 +146,13 @@ func TestParseRecordNamesTheCause(t *testing.T) {
 	if err != nil || operation.Key != "\U0001f600" || len(operation.Value) != 0 {
 		t.Errorf("operation is %+v and error is %v, expected a put of an empty value", operation, err)
 	}
+}
+
+func TestImportRefusesLaterSequentialKey(t *testing.T) {
+	runner := commandRunner{t: t, endpoint: testcluster.Start(t, devcluster.Options{MemberCount: 1, BrokerCount: 1}).Brokers[0].Endpoint}
+	version := runner.expectToken("put", "log-start", "").Version
+	past, future := kv.FormatSequentialKey("log/", version), kv.FormatSequentialKey("log/", version+1e9)+".00001"
+	records := fmt.Sprintf("{\"key\":%q,\"value\":\"\"}\n{\"key\":%q,\"value\":\"\"}\n", past, future)
+	runner.withInput(records).expectFailure(exitFinalError, "line 2: key \""+future+"\" is the sequential key", "import")
+	runner.expectOutput(past+"\n", "list", "log/")
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"unicode/utf8"
 
 	"holloway.example/rootcast/client"
@@ -75,15 +76,9 @@ func parseRecord(line []byte, isUTF16 bool) (client.Operation, error) {
 	if err := checkRecordText(line, isUTF16); err != nil {
 		return client.Operation{}, err
 	}
-	var record struct {
-		recordJSON
-		// The entries of list --json have these too. Any other field, such as a TTL, would be lost silently.
-		Found   bool   `json:"found"`
-		Version uint64 `json:"version"`
-	}
 	decoder := json.NewDecoder(bytes.NewReader(line))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&record); err != nil {
+	record, err := decodeRecord(decoder)
+	if err != nil {
 		return client.Operation{}, describeJSONError(err)
 	}
 	if decoder.InputOffset() < int64(len(line)) {
@@ -99,6 +94,29 @@ func parseRecord(line []byte, isUTF16 bool) (client.Operation, error) {
 	}
 	operation := client.PutOperation(string(key), value)
 	return operation, kv.ValidateOperation(&operation, 1, kv.OperationPut)
+}
+
+// decodeRecord reads the fields one by one, because decoding into a struct ignores the case of their names, and keeps the last of repeated ones.
+func decodeRecord(decoder *json.Decoder) (record recordJSON, err error) {
+	// The entries of list --json have the last two too. Any other field, such as a TTL, would be lost silently.
+	names := [...]string{"key", "value", "key_base64", "value_base64", "found", "version"}
+	targets := [len(names)]any{&record.Key, &record.Value, &record.KeyBase64, &record.ValueBase64, new(bool), new(uint64)}
+	for _, err = decoder.Token(); err == nil; {
+		var token json.Token
+		if token, err = decoder.Token(); err != nil || token == json.Delim('}') {
+			break
+		}
+		name, _ := token.(string)
+		switch index := slices.Index(names[:], name); {
+		case index < 0:
+			err = fmt.Errorf("unknown field %.64q", name)
+		case targets[index] == nil:
+			err = fmt.Errorf("repeated field %q", name)
+		default:
+			err, targets[index] = decoder.Decode(targets[index]), nil
+		}
+	}
+	return record, err
 }
 
 // checkRecordText refuses what is no JSON object, and what a decoder would replace with U+FFFD.
@@ -130,7 +148,7 @@ func checkRecordText(line []byte, isUTF16 bool) error {
 }
 
 func describeJSONError(err error) error {
-	if errors.Is(err, io.ErrUnexpectedEOF) {
+	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
 		return errors.New("incomplete JSON object: the input is truncated, or an object spans several lines, which jq -c joins")
 	}
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {

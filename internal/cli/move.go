@@ -15,7 +15,7 @@ import (
 func newMoveCommand() *cobra.Command {
 	command := newTransferCommand("move", "Move", client.MoveOperation)
 	command.Long += "\nA moved key keeps its lease or TTL."
-	command.Example = `  while key=$(rootcast move jobs/pending/ "jobs/running/$worker/" --limit 1); do ./run "$key"; done
+	command.Example = `  key=$(rootcast move jobs/pending/ "jobs/running/$worker/" --limit 1) && ./run "$key"
   rootcast move job/42/ archive/42/`
 	return command
 }

@@ -27,6 +27,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	if err == nil {
 		return 0
 	}
+	catchSIGPIPE() // The exit status tells whether a write was applied.
 	fmt.Fprintln(root.ErrOrStderr(), "rootcast:", err)
 	return getExitStatus(err)
 }

@@ -92,14 +92,6 @@ func (f *sessionFile) runLocked(ctx context.Context, action func(stored client.S
 			err = fmt.Errorf("session file %q: %w", f.path, err)
 		}
 	}()
-	// Releases up to 0.5.0 lock only PATH.lock. In a shared directory, another user can have created that name.
-	if createOwnFile(f.path + ".lock") {
-		sharedLock, err := lockFile(ctx, f.path+".lock")
-		if err != nil {
-			return err
-		}
-		defer sharedLock.Close()
-	}
 	lock, err := lockFile(ctx, f.path)
 	if err != nil {
 		return err
@@ -120,15 +112,6 @@ func (f *sessionFile) runLocked(ctx context.Context, action func(stored client.S
 		return fmt.Errorf("corrupt contents or unknown format %d, expected %d", record.Format, sessionFileFormat)
 	}
 	return action(record.SessionState)
-}
-
-// createOwnFile creates the file at path if it is absent, and reports whether it is a regular file of this user.
-func createOwnFile(path string) bool {
-	if file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600); err == nil {
-		_ = file.Close()
-	}
-	var status syscall.Stat_t
-	return syscall.Lstat(path, &status) == nil && int(status.Uid) == os.Geteuid() && status.Mode&syscall.S_IFMT == syscall.S_IFREG
 }
 
 // lockFile creates the file at path if it is absent. It retries if the lock's previous holder has replaced the file.
@@ -176,12 +159,36 @@ func (f *sessionFile) save(ctx context.Context, state client.SessionState) error
 		if err != nil {
 			return err
 		}
-		if err := renameio.WriteFile(f.path, append(contents, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(f.path))); err != nil {
-			return err
+		contents = append(contents, '\n')
+		if err := renameio.WriteFile(f.path, contents, 0o600, renameio.WithTempDir(filepath.Dir(f.path))); err != nil {
+			if f.overwriteContents(contents) != nil {
+				return errors.Join(err, f.discardToken(len(stored.Barriers)+len(resolved) > 0))
+			}
 		}
 		f.state = state
 		return syncDirectories(filepath.Dir(f.path))
 	})
+}
+
+// overwriteContents needs no free space on most file systems. It is not atomic, but readers wait for the lock, which the caller holds.
+func (f *sessionFile) overwriteContents(contents []byte) error {
+	file, err := os.OpenFile(f.path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(contents); err == nil {
+		err = errors.Join(file.Truncate(int64(len(contents))), file.Sync())
+	}
+	return errors.Join(err, file.Close())
+}
+
+// discardToken keeps later commands from reading with an outdated token. An empty file is a new session, which reads at Latest.
+// A file with barrier rounds is left corrupt, because a new session would join the wrong round.
+func (f *sessionFile) discardToken(hasRounds bool) error {
+	if hasRounds {
+		return os.Truncate(f.path, 1)
+	}
+	return os.Truncate(f.path, 0)
 }
 
 // subtractRounds returns the elements of rounds that are not in excluded.

@@ -9,9 +9,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
-
-	"github.com/gofrs/flock"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/harness/testcluster"
@@ -74,20 +71,42 @@ func TestCorruptSessionFileIsRejected(t *testing.T) {
 	}
 }
 
-func TestSessionFileIgnoresAnotherUsersLock(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "session")
-	lock := flock.New(path + ".lock")
-	defer lock.Close()
-	testcluster.RequireNoError(t, lock.Lock())
-	ctx := testcluster.NewContext(t, 100*time.Millisecond)
-	if _, err := loadSessionFile(ctx, path); !client.IsRetryable(err) {
-		t.Errorf("with the user's own lock held, the error is %v, expected a retryable one", err)
+// The file system is full at each save, although it was not at the load.
+func TestSaveOnFullDiskLeavesNoOlderToken(t *testing.T) {
+	directory := t.TempDir()
+	enterMountNamespace(t)
+	testcluster.RequireNoError(t, syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=64k"))
+	defer func() { testcluster.RequireNoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) }()
+	path, fillerPath := filepath.Join(directory, "session"), filepath.Join(directory, "filler")
+	saveOnFullDisk := func(state client.SessionState) (loaded *sessionFile, loadErr error) {
+		file, err := loadSessionFile(t.Context(), path)
+		testcluster.RequireNoError(t, err)
+		testcluster.RequireNoError(t, file.save(t.Context(), client.SessionState{Token: client.Token{Store: 1, Version: state.Token.Version - 1}}))
+		_ = os.WriteFile(fillerPath, make([]byte, 1<<20), 0o600)
+		_ = file.save(t.Context(), state)
+		testcluster.RequireNoError(t, os.Remove(fillerPath))
+		return loadSessionFile(t.Context(), path)
 	}
-	if err := os.Chown(lock.Path(), os.Geteuid()+1, -1); err != nil {
-		t.Skipf("changing a file's owner needs root: %v", err)
+	token := client.Token{Store: 1, Version: 10}
+	if file, err := saveOnFullDisk(client.SessionState{Token: token}); err != nil || file.state.Token != token {
+		t.Errorf("the session is %+v and the error is %v, expected token %s", file, err, token)
 	}
-	_, err := loadSessionFile(testcluster.NewContext(t, sessionLockTimeout), path)
-	testcluster.RequireNoError(t, err)
+	// These rounds need another block.
+	large := client.SessionState{Token: client.Token{Store: 1, Version: 20}, Barriers: []client.BarrierRound{{Name: make([]byte, 1<<16)}}}
+	if _, err := saveOnFullDisk(large); getExitStatus(err) != exitFinalError {
+		t.Errorf("after a lost round, the error is %v, expected a corrupt file", err)
+	}
+}
+
+// enterMountNamespace moves the test's thread, which ends with the test, to a private mount namespace.
+func enterMountNamespace(t *testing.T) {
+	runtime.LockOSThread()
+	if err := syscall.Unshare(syscall.CLONE_NEWNS); err != nil {
+		t.Skipf("cannot create a mount namespace: %v", err)
+	}
+	if err := syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""); err != nil {
+		t.Skipf("cannot make the mounts private: %v", err)
+	}
 }
 
 func TestBindMountedSessionFileIsRejected(t *testing.T) {
@@ -95,13 +114,7 @@ func TestBindMountedSessionFileIsRejected(t *testing.T) {
 	if _, err := loadSessionFile(t.Context(), path); err != nil {
 		t.Fatal(err)
 	}
-	runtime.LockOSThread() // The thread and its mount namespace end with the test.
-	if err := syscall.Unshare(syscall.CLONE_NEWNS); err != nil {
-		t.Skipf("cannot create a mount namespace: %v", err)
-	}
-	if err := syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""); err != nil {
-		t.Skipf("cannot make the mounts private: %v", err)
-	}
+	enterMountNamespace(t)
 	if err := syscall.Mount(path, path, "", syscall.MS_BIND, ""); err != nil {
 		t.Fatal(err)
 	}

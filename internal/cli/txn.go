@@ -239,7 +239,7 @@ func (p *txnParser) parseOperation(statement, key, operand string) (client.Opera
 		return client.DeleteOperation(key), nil
 	case "delete-range":
 		var err error
-		if component, _, _ := strings.Cut(key, "/"); !p.isForced && !strings.HasPrefix(operand, component+"/") {
+		if component, _, hasSlash := strings.Cut(key, "/"); !p.isForced && (!hasSlash || !strings.HasPrefix(operand, component+"/")) {
 			err = fmt.Errorf("range from %.64q to %.64q is not within one directory: add --force to delete it", key, operand)
 		}
 		return client.DeleteRangeOperation(key, operand), err

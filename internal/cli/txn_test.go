@@ -70,6 +70,7 @@ func TestParseTxnRejectsAmbiguousLines(t *testing.T) {
 		"put key v --limit 1":       "invalid for this statement",
 		"if-absent key --ttl 1s":    "takes no flags",
 		"put key v --lease 7":       "malformed token",
+		"delete-range a a/5/":       "--force",
 		"delete-range a/ b/":        "--force",
 		"delete-prefix job/1":       `does not end in "/"`,
 		"delete-prefix job/":        "--force",

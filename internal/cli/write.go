@@ -296,7 +296,7 @@ func (f *clientFlags) commitTxn(txn client.Txn) (client.CommitResult, error) {
 func (f *clientFlags) commitAndPrint(txn client.Txn) error {
 	result, err := f.commitTxn(txn)
 	if failure, ok := errors.AsType[*client.ConditionError](err); ok && f.isJSON {
-		return errors.Join(err, printJSONLine(f.command.OutOrStdout(), resultJSON{Token: failure.Token, FailedCondition: &failure.Index}))
+		return printFailure(f.command, err, resultJSON{Token: failure.Token, FailedCondition: &failure.Index})
 	}
 	if err != nil {
 		return err
