@@ -57,3 +57,14 @@ func TestLockCommandServesContendersInOrder(t *testing.T) {
 	third.requireExit(7)
 	f.requireNoKeys("locks/")
 }
+
+// The lease outlives the lock's key, and is not renewed within the test.
+func TestLockCommandKillsProgramWithoutItsKey(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
+	holder := f.startProgram(1, "rootcast", "lock", "locks/test", "--ttl", "1h", "--", "sh", "-c", descendantsShell+"read -r line")
+	descendants := holder.readDescendants()
+	_, err := f.openSession(1).DeletePrefix(f.Ctx, "locks/")
+	requireNoError(t, err)
+	holder.requireExit(1, "the lock was lost")
+	requireReaped(t, descendants)
+}

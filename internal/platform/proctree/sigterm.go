@@ -36,15 +36,23 @@ type recipient struct {
 // HasSentSIGTERM changes to true before Terminate sends its first signal, and so before any step exists.
 func (t *Tree) HasSentSIGTERM() bool { return t.hasSentSIGTERM.Load() }
 
-// signalWorkers signals every process that it finds and that is no step. It reports whether a later call can find another.
-func (s *sigtermSender) signalWorkers(ctx context.Context) (isIncomplete bool) {
-	for pid, recipient := range s.recipients {
-		if !recipient.isSettled {
-			s.updateRecipient(pid, recipient)
+// signalAllWorkers walks the tree until it finds no new worker. It reports whether a later call can find one.
+func (s *sigtermSender) signalAllWorkers(ctx context.Context) (isIncomplete bool) {
+	for previousCount := -1; previousCount < len(s.recipients); {
+		previousCount, isIncomplete = len(s.recipients), false
+		for pid, recipient := range s.recipients {
+			if !recipient.isSettled {
+				s.updateRecipient(pid, recipient)
+			}
+			isIncomplete = isIncomplete || !recipient.isSettled
 		}
-		isIncomplete = isIncomplete || !recipient.isSettled
+		s.signalWorkers(ctx)
 	}
-	previousCount := len(s.recipients)
+	return isIncomplete
+}
+
+// signalWorkers signals every process that one walk finds and that is no step.
+func (s *sigtermSender) signalWorkers(ctx context.Context) {
 	var stoppedPIDs []int
 	s.tree.walk(func(level []process) []process {
 		if ctx.Err() != nil {
@@ -58,7 +66,6 @@ func (s *sigtermSender) signalWorkers(ctx context.Context) (isIncomplete bool) {
 	for _, pid := range slices.Backward(stoppedPIDs) {
 		_ = syscall.Kill(pid, syscall.SIGCONT)
 	}
-	return isIncomplete || len(s.recipients) > previousCount
 }
 
 // isExempt reports whether a process and its descendants are steps, may turn out to be, or belong to a nested Tree.
@@ -77,8 +84,9 @@ func (s *sigtermSender) isExempt(child process) bool {
 }
 
 // signalLevel returns the IDs of the new recipients that may be stopped. It reads all dispositions first, so that the signals follow each other closely.
+// Those that respond come first: none must take the death of its pipeline's producer for the end of its input.
 func (s *sigtermSender) signalLevel(level []process) (stoppedPIDs []int) {
-	var pids []int
+	var respondingPIDs, otherPIDs []int
 	for _, worker := range level {
 		if s.recipients[worker.pid] != nil {
 			continue
@@ -91,9 +99,15 @@ func (s *sigtermSender) signalLevel(level []process) (stoppedPIDs []int) {
 		if state.isStopped || !isVisible {
 			stoppedPIDs = append(stoppedPIDs, worker.pid)
 		}
-		s.recipients[worker.pid], pids = added, append(pids, worker.pid)
+		if s.recipients[worker.pid] = added; added.isResponding {
+			respondingPIDs = append(respondingPIDs, worker.pid)
+		} else {
+			otherPIDs = append(otherPIDs, worker.pid)
+		}
 	}
-	for _, pid := range pids {
+	// A pipeline's consumer is newer than its producer.
+	slices.Reverse(otherPIDs)
+	for _, pid := range slices.Concat(respondingPIDs, otherPIDs) {
 		added := s.recipients[pid]
 		if setOriginMark(pid) != nil {
 			added.isUnmarked, added.earlyChildren = true, new(childLister).listChildren(pid)

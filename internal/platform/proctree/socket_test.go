@@ -45,7 +45,11 @@ func TestChildKeepsInheritedDescriptors(t *testing.T) {
 	for _, file := range []*os.File{childSocket, nullDevice} {
 		command := exec.Command("ls", arguments...)
 		command.ExtraFiles, command.Stderr = []*os.File{file}, os.Stderr
-		if err := command.Run(); err != nil {
+		_, exited, err := openTree(t).Start(command)
+		if err == nil && (<-exited).GetStatus() != 0 {
+			err = os.ErrNotExist
+		}
+		if err != nil {
 			t.Errorf("a child with the file %q lacks an inherited descriptor: %v", file.Name(), err)
 		}
 		_ = file.Close()

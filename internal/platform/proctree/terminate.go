@@ -39,7 +39,7 @@ func (t *Tree) Terminate(ctx context.Context, onSent func()) {
 // signalAndWait returns once no process is left that the caller may signal, or ctx has ended.
 func (t *Tree) signalAndWait(ctx context.Context, onSent func()) {
 	sender := sigtermSender{tree: t, recipients: map[int]*recipient{}}
-	isIncomplete := sender.signalWorkers(ctx)
+	isIncomplete := sender.signalAllWorkers(ctx)
 	if onSent != nil {
 		onSent()
 	}
@@ -50,11 +50,7 @@ func (t *Tree) signalAndWait(ctx context.Context, onSent func()) {
 		case <-t.reaped:
 		case <-time.After(interval):
 		}
-		previousCount := len(sender.recipients)
-		isIncomplete = isIncomplete && sender.signalWorkers(ctx)
-		if len(sender.recipients) > previousCount {
-			interval = minPollInterval
-		}
+		isIncomplete = isIncomplete && sender.signalAllWorkers(ctx)
 	}
 }
 
