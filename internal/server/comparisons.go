@@ -19,6 +19,7 @@ const entryOverheadBytes = 96
 type comparisonTable struct {
 	loop   event.Loop
 	memory *memoryLedger
+	queue  *watchQueue
 	watch  func(*wire.Watch, func(*wire.WatchReply, error))
 	byKey  map[comparisonKey]*comparison
 	// cached lists the elements of byKey that have a reply, oldest first.
@@ -33,17 +34,20 @@ type comparisonKey struct {
 	start        string
 }
 
+func (k comparisonKey) getCost() int { return requestOverheadBytes + len(k.target.Key) + len(k.start) }
+
 // comparison is a call that is open until deadline, and then its reply, which is cached until deadline.
 type comparison struct {
 	key      comparisonKey
 	waiting  keyWait
 	deadline time.Duration
 	reply    *wire.WatchReply
-	cost     int
+	// cost is its memory, and changeBytes the result of measureChanges for reply.
+	cost, changeBytes int
 }
 
-func newComparisonTable(loop event.Loop, memory *memoryLedger, watch func(*wire.Watch, func(*wire.WatchReply, error))) *comparisonTable {
-	t := &comparisonTable{loop: loop, memory: memory, watch: watch, byKey: map[comparisonKey]*comparison{}}
+func newComparisonTable(loop event.Loop, memory *memoryLedger, queue *watchQueue, watch func(*wire.Watch, func(*wire.WatchReply, error))) *comparisonTable {
+	t := &comparisonTable{loop: loop, memory: memory, queue: queue, watch: watch, byKey: map[comparisonKey]*comparison{}}
 	t.expiryTimer = loop.NewTimer(t.evictReplies)
 	return t
 }
@@ -64,7 +68,9 @@ func (t *comparisonTable) forward(r *Request, message wire.Watch) {
 	}
 	shared := t.byKey[key]
 	if shared != nil && shared.reply != nil {
-		r.reply(shared.reply)
+		if t.queue.admitReply(r.watcher, shared.changeBytes) {
+			r.reply(shared.reply)
+		}
 		return
 	}
 	r.enterStage(stageBackend)
@@ -72,29 +78,52 @@ func (t *comparisonTable) forward(r *Request, message wire.Watch) {
 		shared.waiting.add(r)
 		return
 	}
-	opened := &comparison{key: key, deadline: now + message.Timeout, cost: requestOverheadBytes + len(key.target.Key) + len(key.start)}
+	opened := &comparison{key: key, deadline: now + message.Timeout}
 	opened.waiting.add(r)
 	t.byKey[key] = opened
 	opener := r.connection.share
-	t.memory.chargeFeed(opener, opened.cost)
+	t.memory.chargeFeed(opener, key.getCost())
 	t.watch(&message, func(reply *wire.WatchReply, err error) {
-		t.memory.chargeFeed(opener, -opened.cost)
-		// An empty reply may not advance its watcher, which would then repeat the request at once.
-		if t.byKey[key] == opened {
+		t.memory.chargeFeed(opener, -key.getCost())
+		isCurrent := t.byKey[key] == opened
+		if isCurrent {
 			delete(t.byKey, key)
-			if err == nil && len(reply.Entries) > 0 {
-				t.cacheReply(opened, reply)
-			}
 		}
-		for len(opened.waiting.requests) > 0 {
-			if waiting := opened.waiting.requests[0]; waiting.proceed(err) {
-				waiting.reply(reply)
+		if err != nil {
+			for len(opened.waiting.requests) > 0 {
+				opened.waiting.requests[0].Fail(err)
 			}
+			return
 		}
+		// An empty reply may not advance its watcher, which would then repeat the request at once.
+		if isCurrent && len(reply.Entries) > 0 {
+			t.cacheReply(opened, reply)
+		}
+		t.deliverReply(opened, reply)
 	})
 }
 
+// deliverReply answers or queues the requests that wait for reply, and reports whether it has answered all.
+// It always answers one, so that the others make progress even if the cache loses the reply.
+func (t *comparisonTable) deliverReply(answered *comparison, reply *wire.WatchReply) (isComplete bool) {
+	changeBytes, isComplete := measureChanges(reply.Entries), true
+	for isFirst := true; len(answered.waiting.requests) > 0; isFirst = false {
+		r := answered.waiting.requests[0]
+		if answered.waiting.remove(r); isFirst || t.queue.admitReply(r.watcher, changeBytes) {
+			r.reply(reply)
+		} else {
+			isComplete = false
+		}
+	}
+	return isComplete
+}
+
+// cacheReply does nothing if the table has another comparison with that key.
 func (t *comparisonTable) cacheReply(answered *comparison, reply *wire.WatchReply) {
+	if t.byKey[answered.key] != nil {
+		return
+	}
+	answered.cost, answered.changeBytes = answered.key.getCost(), measureChanges(reply.Entries)
 	cloned := *reply
 	cloned.Entries, cloned.Next = cloneEntries(reply.Entries), append([]byte(nil), reply.Next...)
 	answered.reply, answered.deadline = &cloned, t.loop.Now()+comparisonTTL

@@ -47,6 +47,8 @@ type connection struct {
 	// account is nil unless the user is restricted. helloTimer then runs until the Welcome.
 	account    *account
 	helloTimer event.Timer
+	// bytesAfterWatchReply is the size of the frames that have followed the last large wire.WatchReply.
+	bytesAfterWatchReply int
 	// wideReadPosition is the priority of the connection's last read in the WideReadQueue.
 	wideReadPosition uint64
 	usage            *userUsage
@@ -91,6 +93,7 @@ func (c *connection) send(id uint64, message wire.Message) {
 		frameBytes = c.sendFrame(s.frame, id, message)
 	}
 	c.usage.countReply(frameBytes)
+	c.countFrame(message, frameBytes)
 	if c.sampleCount > 0 {
 		s.meters.countReply(c, id, frameBytes)
 	}

@@ -30,8 +30,6 @@ type feed struct {
 	isClosed         bool
 	// openWatchCount is the number of watchers whose connections withdraw watches.
 	openWatchCount int
-	// touchedKeys is scratch space for PublishChanges.
-	touchedKeys []string
 }
 
 type step struct {
@@ -57,6 +55,23 @@ func (f *feed) dropStep(version uint64) {
 	}
 }
 
+func (f *feed) findStepsAfter(since uint64) []step {
+	return f.steps[sort.Search(len(f.steps), func(i int) bool { return f.steps[i].version > since }):]
+}
+
+// measureChangesAfter returns the size of the changes that collectChanges reads.
+func (f *feed) measureChangesAfter(since uint64) (totalBytes int) {
+	if since < f.start {
+		return 0
+	}
+	for _, later := range f.findStepsAfter(since) {
+		if totalBytes += later.bytes; totalBytes > wire.MaxWatchReplyBytes {
+			return wire.MaxWatchReplyBytes
+		}
+	}
+	return totalBytes
+}
+
 // collectChanges returns the changes after since, unless the feed starts later. If they exceed a reply, it returns those up to
 // an earlier version, provided that these fill half of it. Otherwise the same keys recur, and a comparison is shorter.
 // An earlier version may have expired, so such a reply has no chunked item, whose value the watcher would fetch at that version.
@@ -64,7 +79,7 @@ func (f *feed) collectChanges(since uint64) (reply *wire.WatchReply, isCovered b
 	if since < f.start {
 		return nil, false
 	}
-	steps := f.steps[sort.Search(len(f.steps), func(i int) bool { return f.steps[i].version > since }):]
+	steps := f.findStepsAfter(since)
 	totalBytes, version, isPartial := 0, max(since, f.getVersion()), false
 	for index, later := range steps {
 		totalBytes += later.bytes

@@ -2,12 +2,7 @@ package server
 
 import (
 	"bytes"
-	"slices"
-	"strings"
 
-	"github.com/RaduBerinde/btreemap"
-
-	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 )
@@ -24,7 +19,7 @@ type Transition struct {
 func (s *Server) HasWatches() bool { return len(s.watches.feeds) > 0 }
 
 // PublishChanges answers the watches that a member's step to its head affects. Call it after each Advance.
-// It costs a few map lookups for each key, however many other keys are watched.
+// It visits only the affected feeds, once each, and collects no more changes than the watchQueue allows.
 func (s *Server) PublishChanges(transition *Transition) { s.watches.publishChanges(transition) }
 
 func (t *watchTable) publishChanges(transition *Transition) {
@@ -34,115 +29,44 @@ func (t *watchTable) publishChanges(transition *Transition) {
 		return
 	}
 	if !isContiguous {
-		for _, f := range t.listFeeds() {
-			f.restart(transition.To)
-			t.dispatchWatchers(f)
+		for _, f := range t.index.appendFeeds(nil) {
+			t.restartFeed(f, transition.To)
 		}
 		return
 	}
-	for _, f := range t.findAffectedFeeds(transition) {
-		keys := f.touchedKeys
-		f.touchedKeys = nil
+	changes := newChangedKeys(transition, &t.index)
+	cursor := changeCursor{changes: changes}
+	if !cursor.seekKey("", "") {
+		return
+	}
+	for _, f := range t.index.appendAffectedFeeds(nil, &cursor) {
 		if f.start >= transition.To {
 			continue
 		}
-		if entries, fits := readChanges(transition, keys); fits {
-			t.addStep(f, transition.To, entries)
-		} else {
-			// The watchers compare snapshots instead, a page at a time. Nothing changed while they waited.
-			for _, w := range f.watchers {
-				w.message.Since = max(w.message.Since, transition.From)
+		if maxBytes := t.queue.getStepLimit(); maxBytes > 0 {
+			entries, changeBytes := changes.readChanges(f.target, maxBytes)
+			if t.queue.chargeWork(changeBytes); changeBytes <= maxBytes {
+				t.addStep(f, transition.To, entries)
+				continue
 			}
-			f.restart(transition.To)
-			t.dispatchWatchers(f)
 		}
+		// The watchers compare snapshots instead, a page at a time. Nothing changed while they waited.
+		for _, w := range f.watchers {
+			w.message.Since = max(w.message.Since, transition.From)
+		}
+		t.restartFeed(f, transition.To)
 	}
 }
 
-// findAffectedFeeds fills the touchedKeys of the feeds that it returns, up to one more than fit in a reply.
-func (t *watchTable) findAffectedFeeds(transition *Transition) (affected []*feed) {
-	touchKey := func(f *feed, key string) (hasSpace bool) {
-		if len(f.touchedKeys) == 0 {
-			affected = append(affected, f)
-		}
-		hasSpace = len(f.touchedKeys) <= wire.MaxPageEntries
-		if hasSpace {
-			f.touchedKeys = append(f.touchedKeys, key)
-		}
-		return hasSpace
+// restartFeed drops the changes of a member's feed up to version. It closes one without watchers, so that
+// later transitions do not visit it, and their work beyond the limit is in proportion to the requests.
+func (t *watchTable) restartFeed(f *feed, version uint64) {
+	if len(f.watchers) == 0 {
+		t.closeFeed(f)
+		return
 	}
-	touchPrefix := func(f *feed, prefix string) {
-		if len(f.touchedKeys) > wire.MaxPageEntries {
-			return
-		}
-		for key := range transition.Before.All([]byte(prefix)) {
-			if !bytes.HasPrefix(key, []byte(prefix)) || !touchKey(f, string(key)) {
-				return
-			}
-		}
-	}
-	for _, key := range transition.Keys {
-		if f := t.feeds[kv.WatchTarget{Key: key}]; f != nil {
-			touchKey(f, key)
-		}
-		t.visitEnclosingFeeds(key, func(f *feed) { touchKey(f, key) })
-	}
-	// A key that was created and then deleted with its prefix is in Keys.
-	for _, prefix := range transition.Prefixes {
-		t.visitEnclosingFeeds(prefix[:len(prefix)-1], func(f *feed) { touchPrefix(f, prefix) })
-		for target, f := range t.orderedFeeds.Ascend(btreemap.GE(kv.WatchTarget{Key: prefix}), btreemap.Max[kv.WatchTarget]()) {
-			if !strings.HasPrefix(target.Key, prefix) {
-				break
-			}
-			if target.IsPrefix {
-				touchPrefix(f, target.Key)
-			} else if getItem(transition.Before, target.Key).Exists() {
-				touchKey(f, target.Key)
-			}
-		}
-	}
-	return affected
-}
-
-// visitEnclosingFeeds visits the feeds of the prefixes of key, itself included.
-func (t *watchTable) visitEnclosingFeeds(key string, visit func(*feed)) {
-	for _, size := range t.prefixSizes {
-		if size > len(key) {
-			continue
-		}
-		if f := t.feeds[kv.WatchTarget{Key: key[:size], IsPrefix: true}]; f != nil {
-			visit(f)
-		}
-	}
-}
-
-func getItem(content tree.Tree, key string) kv.Item {
-	item, _, _ := content.View().Get([]byte(key))
-	return item
-}
-
-// readChanges returns the new items of keys, and whether they fit in a reply.
-func readChanges(transition *Transition, keys []string) (entries []wire.ListEntry, fits bool) {
-	if len(keys) > wire.MaxPageEntries {
-		return nil, false
-	}
-	slices.Sort(keys)
-	totalBytes := 0
-	for _, key := range slices.Compact(keys) {
-		entry := wire.ListEntry{Key: []byte(key), Item: getItem(transition.After, key)}
-		// A key that is absent at both ends may have been present at a version in between.
-		if !entry.Item.Exists() && transition.To == transition.From+1 && !getItem(transition.Before, key).Exists() {
-			continue
-		}
-		totalBytes += wire.MeasureChange(entry.Key, entry.Item)
-		if totalBytes > wire.MaxWatchReplyBytes {
-			return nil, false
-		}
-		// The item aliases a leaf, which the feed must not retain.
-		entry.Item.Data = bytes.Clone(entry.Item.Data)
-		entries = append(entries, entry)
-	}
-	return entries, true
+	f.restart(version)
+	t.dispatchWatchers(f)
 }
 
 // CompareSnapshots answers message with a page of the differences between the trees at message.Since and at version.

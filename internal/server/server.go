@@ -144,7 +144,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.arrivalSets = newArrivalSetTable(s.requests, options.Random, backend.Arrive)
 	s.fences = newFenceTable(s.requests, s.commits, s.arrivalSets)
 	s.renewals = newRenewalMerger(loop, backend.Renew)
-	s.watches = newWatchTable(loop, head, s.memory, s.Waiters, broker, backend.Watch)
+	s.watches = newWatchTable(loop, head, s.memory, s.Waiters, s.Background, broker, backend.Watch)
 	s.access.subscriber, _ = backend.(UserSubscriber)
 	s.access.onNewAccount = s.watches.updateGrantBoundaries
 	s.surveys = &surveyTable{loop: loop, head: head, connections: s.connections}

@@ -3,10 +3,7 @@ package server
 import (
 	"math"
 	"slices"
-	"strings"
 	"time"
-
-	"github.com/RaduBerinde/btreemap"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -20,7 +17,6 @@ const (
 	feedIdleTimeout = 5 * time.Second
 	// stepBudgetDivisor sets the share of Options.PendingBytes for the feeds' recent changes.
 	stepBudgetDivisor = 16
-	feedIndexDegree   = 16
 )
 
 // watchTable serves Watch requests. All requests for one target share a feed, and a broker's feed has
@@ -38,16 +34,13 @@ type watchTable struct {
 	pollsParent bool
 	broker      BrokerBackend
 	comparisons *comparisonTable
+	queue       *watchQueue
 
 	feeds map[kv.WatchTarget]*feed
+	index feedIndex // of feeds
 	// retained lists the steps of all feeds, oldest first.
 	retained []retainedStep
 
-	// The remaining fields find a member's affected feeds.
-	orderedFeeds *btreemap.BTreeMap[kv.WatchTarget, *feed]
-	// prefixSizes holds the distinct sizes of the watched prefixes, and prefixCounts the feeds of each.
-	prefixSizes  []int
-	prefixCounts map[int]int
 	// publishedVersion is the version up to which PublishChanges has added steps. It is zero on a broker.
 	publishedVersion uint64
 }
@@ -68,45 +61,27 @@ type watcher struct {
 	index int
 }
 
-func compareTargets(a, b kv.WatchTarget) int {
-	switch {
-	case a.Key != b.Key || a.IsPrefix == b.IsPrefix:
-		return strings.Compare(a.Key, b.Key)
-	case a.IsPrefix:
-		return 1
-	default:
-		return -1
-	}
-}
-
-func newWatchTable(loop event.Loop, head *Head, memory *memoryLedger, waiters *WaiterTable, broker BrokerBackend,
-	watch func(*wire.Watch, func(*wire.WatchReply, error)),
+func newWatchTable(loop event.Loop, head *Head, memory *memoryLedger, waiters *WaiterTable, background *event.BackgroundQueue,
+	broker BrokerBackend, watch func(*wire.Watch, func(*wire.WatchReply, error)),
 ) *watchTable {
-	return &watchTable{
+	t := &watchTable{
 		loop: loop, head: head, memory: memory, waiters: waiters, watch: watch, pollsParent: broker != nil, broker: broker,
-		comparisons: newComparisonTable(loop, memory, watch),
-		feeds:       map[kv.WatchTarget]*feed{}, prefixCounts: map[int]int{},
-		orderedFeeds: btreemap.New[kv.WatchTarget, *feed](feedIndexDegree, compareTargets),
+		feeds: map[kv.WatchTarget]*feed{},
 	}
+	t.queue = newWatchQueue(loop, background, t.dispatch)
+	t.comparisons = newComparisonTable(loop, memory, t.queue, watch)
+	return t
 }
 
 // reset drops the feeds of the previous store, whose requests have all finished.
 func (t *watchTable) reset() {
-	for _, f := range t.listFeeds() {
+	for _, f := range t.index.appendFeeds(nil) {
 		t.closeFeed(f)
 	}
 	t.comparisons.reset()
 	if !t.pollsParent {
 		t.publishedVersion = t.head.Version()
 	}
-}
-
-func (t *watchTable) listFeeds() []*feed {
-	var feeds []*feed
-	for _, f := range t.orderedFeeds.Ascend(btreemap.Min[kv.WatchTarget](), btreemap.Max[kv.WatchTarget]()) {
-		feeds = append(feeds, f)
-	}
-	return feeds
 }
 
 func (t *watchTable) serveWatch(r *Request, message *wire.Watch) {
@@ -148,7 +123,7 @@ func (w *watcher) release() {
 	}
 }
 
-// dispatch answers a request from its feed, makes it wait there, or forwards it.
+// dispatch answers a request from its feed, makes it wait there, forwards it, or queues it.
 func (t *watchTable) dispatch(w *watcher) {
 	if w.message.Until != 0 {
 		t.forward(w)
@@ -158,6 +133,11 @@ func (t *watchTable) dispatch(w *watcher) {
 	isNew := f == nil
 	if isNew {
 		f = t.openFeed(w.message, w.request.connection.share)
+	}
+	// A new feed has no changes.
+	if !t.queue.admitReply(w, f.measureChangesAfter(w.message.Since)) {
+		f.restartIdleTimer()
+		return
 	}
 	switch reply, isCovered := f.collectChanges(w.message.Since); {
 	case !isCovered:
@@ -180,8 +160,17 @@ func (t *watchTable) forward(w *watcher) {
 		t.comparisons.forward(w.request, *w.message)
 		return
 	}
+	if !t.queue.admitWork(w) {
+		return
+	}
 	w.request.enterStage(stageBackend)
-	t.watch(w.message, forwardReply[*wire.WatchReply](w.request))
+	done := forwardReply[*wire.WatchReply](w.request)
+	t.watch(w.message, func(reply *wire.WatchReply, err error) {
+		if err == nil {
+			t.queue.chargeWork(measureChanges(reply.Entries))
+		}
+		done(reply, err)
+	})
 }
 
 // openFeed starts a member's feed at its head, and a broker's at the version of its first request.
@@ -197,14 +186,8 @@ func (t *watchTable) openFeed(message *wire.Watch, opener *share) *feed {
 		}
 	})
 	t.feeds[f.target] = f
-	t.orderedFeeds.ReplaceOrInsert(f.target, f)
+	t.index.setFeed(f.target, f)
 	f.charge(1)
-	if size := len(f.target.Key); f.target.IsPrefix {
-		t.prefixCounts[size]++
-		if t.prefixCounts[size] == 1 {
-			t.prefixSizes = append(t.prefixSizes, size)
-		}
-	}
 	return f
 }
 
@@ -218,17 +201,11 @@ func (t *watchTable) closeFeed(f *feed) {
 	f.isClosed, f.steps = true, nil
 	f.idleTimer.Stop()
 	delete(t.feeds, f.target)
-	t.orderedFeeds.Delete(f.target)
+	t.index.setFeed(f.target, nil)
 	if f.isPolling {
 		f.withdrawPoll()
 	} else {
 		f.charge(-1)
-	}
-	if size := len(f.target.Key); f.target.IsPrefix {
-		t.prefixCounts[size]--
-		if t.prefixCounts[size] == 0 {
-			t.prefixSizes = slices.DeleteFunc(t.prefixSizes, func(other int) bool { return other == size })
-		}
 	}
 }
 
@@ -249,18 +226,27 @@ func (t *watchTable) pollParent(f *feed) {
 		case reply.IsContinuous:
 			t.addStep(f, reply.Version, cloneEntries(reply.Entries))
 		default:
-			// A comparison is valid only for the state that it started from, which is that of the older watchers too.
-			f.restart(reply.Version)
-			for _, w := range f.takeWatchers() {
-				if w.message.Since <= since {
-					w.request.reply(reply)
-				} else {
-					t.dispatch(w)
-				}
-			}
+			t.deliverComparison(f, since, reply)
 		}
 		t.pollParent(f)
 	})
+}
+
+// deliverComparison restarts a broker's feed after reply, which is valid only for the state at since. That is the state of the older watchers too.
+func (t *watchTable) deliverComparison(f *feed, since uint64, reply *wire.WatchReply) {
+	f.restart(reply.Version)
+	answered := &comparison{key: comparisonKey{target: f.target, since: since}}
+	for _, w := range f.takeWatchers() {
+		if w.message.Since <= since {
+			w.message.Since = since
+			answered.waiting.add(w.request)
+		} else {
+			t.dispatch(w)
+		}
+	}
+	if !t.comparisons.deliverReply(answered, reply) {
+		t.comparisons.cacheReply(answered, reply)
+	}
 }
 
 // failFeed closes a feed whose request for the changes after since has failed. Clients retry.
