@@ -1,12 +1,16 @@
 package server
 
 import (
+	"errors"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 )
+
+// ErrNotPinned means that TreeSource.OpenView has the snapshot only after a Pin: at least while that calls done.
+var ErrNotPinned = errors.New("the snapshot is not pinned")
 
 // Snapshot is a root and the locally held part of its tree.
 type Snapshot struct {
@@ -42,7 +46,7 @@ type Backend interface {
 	// Arrive forwards merged barrier arrivals, renewals and withdrawals.
 	Arrive(message *wire.ArrivalSets, done func(*wire.ArriveReply, error))
 	// Watch answers with the changes after a version that the server has reached. A member compares
-	// snapshots at once, and reports later changes through Server.PublishChanges. A broker asks its parent.
+	// snapshots, and reports later changes through Server.PublishChanges. A broker asks its parent.
 	Watch(message *wire.Watch, done func(*wire.WatchReply, error))
 	// Renew forwards merged lease renewals.
 	Renew(message *wire.Renew, done func(*wire.RenewReply, error))
@@ -92,7 +96,7 @@ type KeySource interface {
 // TreeSource is the part of a Backend that tree walks use.
 type TreeSource interface {
 	// OpenView returns the subtree at locator in the snapshot at version. It fails
-	// with kv.ErrNotFresh if the server must reach that version first.
+	// with kv.ErrNotFresh if the server must reach that version first, or with ErrNotPinned.
 	OpenView(version uint64, locator wire.Locator) (tree.View, error)
 	// CountFetch records that nodeCount nodes were sent to a child.
 	CountFetch(nodeCount int)

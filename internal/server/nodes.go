@@ -57,6 +57,11 @@ func (t *treeReader) openView(r *Request, version uint64, locator wire.Locator) 
 	return view, err
 }
 
+// pinAndResume follows ErrNotPinned for the version of message.
+func (t *treeReader) pinAndResume(r *Request, message *wire.Fetch, resume func()) {
+	t.pinSnapshot(r, wire.Pin{Version: message.Version, IsTransient: true}, message, func(Snapshot, func(error)) { resume() })
+}
+
 // isBehind reports whether err, from openView, ends once the server has reached version.
 func (t *treeReader) isBehind(version uint64, err error) bool {
 	return kv.CodeOf(err) == kv.CodeNotFresh && version > t.head.Version()
@@ -102,6 +107,8 @@ func (t *treeReader) answerFetch(r *Request, message *wire.Fetch, isBackgroundTa
 	switch {
 	case t.isBehind(message.Version, err):
 		t.waiters.WaitForVersion(r, message.Version, resume)
+	case errors.Is(err, ErrNotPinned):
+		t.pinAndResume(r, message, func() { t.answerFetch(r, message, isBackgroundTask) })
 	case errors.Is(err, errLargeReply):
 		postpone()
 	case err != nil:
@@ -165,6 +172,10 @@ func (t *treeReader) answerReadValue(r *Request, message *wire.ReadValue, isBack
 	view, err := t.openView(r, message.Version, wire.Locator{Hash: message.Manifest, Key: message.Key})
 	if t.isBehind(message.Version, err) {
 		t.waiters.WaitForVersion(r, message.Version, resume)
+		return
+	}
+	if errors.Is(err, ErrNotPinned) {
+		t.pinAndResume(r, &wire.Fetch{Version: message.Version}, func() { t.answerReadValue(r, message, isBackgroundTask) })
 		return
 	}
 	if !r.proceed(err) {

@@ -133,18 +133,21 @@ func (t *treeReader) walkVersion(r *Request, freshness wire.Freshness, walk walk
 }
 
 func (t *treeReader) walkPinned(r *Request, pin wire.Pin, walk walkFunc) {
-	t.waiters.WaitForVersion(r, pin.Version, func() {
-		r.enterStage(stagePin)
-		r.retain()
-		t.backend.Pin(pin, func(snapshot Snapshot, err error) {
-			r.Release()
-			switch {
-			case r.isFinished:
-			case err != nil:
-				t.forwardOrFail(r, &wire.Fetch{Version: pin.Version}, err)
-			default:
-				walk(snapshot, r.Fail)
-			}
-		})
+	t.waiters.WaitForVersion(r, pin.Version, func() { t.pinSnapshot(r, pin, &wire.Fetch{Version: pin.Version}, walk) })
+}
+
+// pinSnapshot calls walk with the snapshot of pin. If that has expired, it may forward fallback to a peer.
+func (t *treeReader) pinSnapshot(r *Request, pin wire.Pin, fallback *wire.Fetch, walk walkFunc) {
+	r.enterStage(stagePin)
+	r.retain()
+	t.backend.Pin(pin, func(snapshot Snapshot, err error) {
+		r.Release()
+		switch {
+		case r.isFinished:
+		case err != nil:
+			t.forwardOrFail(r, fallback, err)
+		default:
+			walk(snapshot, r.Fail)
+		}
 	})
 }

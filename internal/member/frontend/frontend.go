@@ -38,7 +38,11 @@ type Frontend struct {
 	// itemData backs the items of the last LookupKeys.
 	itemData []byte
 
-	inspections inspectionQueue
+	inspections  inspectionQueue
+	replays      replayQueue
+	pendingHolds map[uint64]pendingHold // by version
+	// justPinned is set while Pin answers, since the history may have evicted that pin already.
+	justPinned pinnedTree
 }
 
 var (
@@ -50,7 +54,7 @@ var (
 
 // New returns a frontend that follows replica. Call it before Replica.Start.
 func New(loop event.Loop, replica *member.Replica, options server.Options, random *rand.Rand) *Frontend {
-	s := &Frontend{loop: loop, replica: replica}
+	s := &Frontend{loop: loop, replica: replica, replays: replayQueue{loop: loop, getHistory: replica.History}, pendingHolds: map[uint64]pendingHold{}}
 	s.server = server.New(loop, s, options)
 	s.calls.init(loop, replica, random)
 	s.updates.init(loop, s.handleUpdate, s.needsEveryUpdate)
@@ -161,21 +165,6 @@ func (s *Frontend) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []i
 	return missing
 }
 
-// OpenView implements server.Backend. Most nodes of a recent snapshot are still in the newest tree.
-func (s *Frontend) OpenView(version uint64, locator wire.Locator) (tree.View, error) {
-	if view, isFound := s.applied.Tree.Locate(locator.Hash, locator.Key); isFound {
-		return view, nil
-	}
-	if version > s.applied.Version {
-		return tree.View{}, kv.Errorf(kv.CodeNotFresh, "version %d is required, and the member has version %d", version, s.applied.Version)
-	}
-	content, err := s.findTree(version, false)
-	if err != nil {
-		return tree.View{}, err
-	}
-	return server.LocateNode(content, version, locator)
-}
-
 // ForwardFetch implements server.FetchForwarder.
 func (s *Frontend) ForwardFetch(message *wire.Fetch, cause error, done func(*server.ForwardedReply, error)) {
 	s.replica.ForwardFetch(message, cause, func(reply *pinshare.Reply, err error) {
@@ -194,31 +183,6 @@ func (s *Frontend) CountFetch(nodeCount int) {
 	counters.FetchRequests.Add(1)
 	counters.FetchedNodes.Add(uint64(nodeCount))
 }
-
-// Pin implements server.Backend.
-func (s *Frontend) Pin(request wire.Pin, done func(server.Snapshot, error)) {
-	var (
-		content tree.Tree
-		err     error
-	)
-	version, history := request.Version, s.replica.History()
-	switch {
-	case request.IsTransient:
-		content, err = history.PinTransiently(version, s.loop.Now())
-	case request.IsReleased:
-		content, err = history.PinForRead(version, request.User, s.loop.Now())
-	default:
-		content, err = history.PinForHolder(version, s, request.User, s.loop.Now())
-	}
-	if err != nil {
-		done(server.Snapshot{}, err)
-		return
-	}
-	done(newSnapshot(version, content), nil)
-}
-
-// Unpin implements server.PinReleaser.
-func (s *Frontend) Unpin(version uint64) { s.replica.History().Unpin(version, s, s.loop.Now()) }
 
 // CollectStatus implements server.Backend.
 func (s *Frontend) CollectStatus(_ *wire.Status, done func(*wire.StatusReply, error)) {

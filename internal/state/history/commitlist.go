@@ -2,6 +2,7 @@ package history
 
 import (
 	"iter"
+	"sort"
 	"unsafe"
 )
 
@@ -40,10 +41,10 @@ func (l *CommitList) Add(version uint64, body, entry []byte) {
 // getAddress is stable for data that a CommitList retains, which is on the heap.
 func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }
 
-// iterateCommits yields the version and the body of each commit.
-func (l *CommitList) iterateCommits() iter.Seq2[uint64, []byte] {
+// iterateCommits yields the version and the body of each commit above afterVersion.
+func (l *CommitList) iterateCommits(afterVersion uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		for _, span := range l.spans {
+		for _, span := range l.spans[sort.Search(len(l.spans), func(index int) bool { return l.spans[index].version > afterVersion }):] {
 			if !yield(span.version, l.sources[span.sourceIndex][span.offset:][:span.size:span.size]) {
 				return
 			}

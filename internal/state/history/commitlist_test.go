@@ -21,7 +21,7 @@ func TestCommitListHasOneSourceForEachEntry(t *testing.T) {
 	list.Add(5, []byte("separate"), entry)
 	list.Add(7, nextEntry, nextEntry)
 	var listed string
-	for version, body := range list.iterateCommits() {
+	for version, body := range list.iterateCommits(0) {
 		listed += fmt.Sprintf("%d:%s ", version, body)
 	}
 	statetest.RequireEqual(t, "commits", listed, "1:first 2:second 3:<first 4:second> 5:separate 7:third ")

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
-	"holloway.example/rootcast/internal/state/txn"
 )
 
 // pinCheckDivisor sets the part of Limits.PinBytes that updates may replace between two comparisons of the pins with it.
@@ -41,7 +41,10 @@ type windowEntry struct {
 // Invariant: window is in version order, and every version from its first to its
 // last can be computed from it. The last never expires.
 type History struct {
+	Pinner
 	limits Limits
+	// replayMutex admits one replay at a time. That bounds their memory, and each starts from the results of the earlier ones.
+	replayMutex sync.Mutex
 
 	mutex       sync.RWMutex
 	memory      Memory
@@ -61,8 +64,20 @@ type History struct {
 // New returns a History that has no snapshot.
 func New(limits Limits) *History {
 	limits.Window = cmp.Or(limits.Window, 10*time.Second)
-	return &History{limits: limits, memory: defaultMemory}
+	h := &History{limits: limits, memory: defaultMemory}
+	h.Pinner = Pinner{history: h, canReplay: true}
+	return h
 }
+
+// Pinner pins the versions of a History. The one that History embeds computes an unpublished version, which takes as
+// long as the commits since the nearest computed one, and waits for other such calls. So no loop may use it.
+type Pinner struct {
+	history   *History
+	canReplay bool
+}
+
+// WithoutReplay returns a Pinner that fails with ErrNeedsReplay instead.
+func (h *History) WithoutReplay() Pinner { return Pinner{history: h} }
 
 // SetMemory changes the default limits, from the next Add or Expire on.
 func (h *History) SetMemory(memory Memory) {
@@ -135,8 +150,7 @@ func (h *History) evictOldestSnapshot(now time.Duration) {
 	if oldest := &h.window[0]; oldest.isProtected && now < oldest.supersededAt+h.limits.Window {
 		h.pins.insertPin(h.buildPin(oldest, pinExpiry{keptUntil: oldest.supersededAt + h.limits.Window}, now))
 		index, _ := h.pins.searchVersion(oldest.version)
-		h.pins[index].successorWrites = oldest.successorWrites
-		h.pins[index].ownBytes += oldest.writeBytes
+		h.pins[index].successorWrites, h.pins[index].writeBytes = oldest.successorWrites, oldest.writeBytes
 	}
 	h.windowBytes -= h.window[0].retainedBytes
 	h.window[0] = windowEntry{}
@@ -180,30 +194,28 @@ func (h *History) searchWindow(version uint64) (int, bool) {
 }
 
 // Pin returns the tree at exactly version, and keeps it for wire.PinDuration,
-// memory permitting. Computing an unpublished version costs at most one update's
-// writes, and holds no lock. The error matches kv.ErrSnapshotExpired, or
-// kv.ErrNotFresh if version is above the newest.
-func (h *History) Pin(version uint64, now time.Duration) (tree.Tree, error) {
-	return h.PinForHolder(version, nil, 0, now)
+// memory permitting. The error matches kv.ErrSnapshotExpired, or kv.ErrNotFresh if version is above the newest.
+func (p Pinner) Pin(version uint64, now time.Duration) (tree.Tree, error) {
+	return p.PinForHolder(version, nil, 0, now)
 }
 
 // PinForHolder is Pin until holder calls Unpin. user is a restricted user, or zero for full access.
 // A new pin beyond the user's share gets kv.ErrOverloaded.
-func (h *History) PinForHolder(version uint64, holder PinHolder, user uint32, now time.Duration) (tree.Tree, error) {
+func (p Pinner) PinForHolder(version uint64, holder PinHolder, user uint32, now time.Duration) (tree.Tree, error) {
 	end := now + wire.PinDuration
 	expiry := pinExpiry{requests: []pinRequest{{holder, end}}, requestedUntil: end}
 	if user != 0 {
 		expiry.owner, expiry.ownedUntil = user, end
 	}
 	expiry.reader, expiry.hasReader = user, true
-	return h.pinUntil(version, expiry, now)
+	return p.pinUntil(version, expiry, now)
 }
 
 // PinForRead has the effect of PinForHolder and Unpin, and no share refuses it.
-func (h *History) PinForRead(version uint64, user uint32, now time.Duration) (tree.Tree, error) {
+func (p Pinner) PinForRead(version uint64, user uint32, now time.Duration) (tree.Tree, error) {
 	expiry := pinExpiry{reader: user, hasReader: true}
 	expiry.extendReleased(now + wire.PinDuration)
-	return h.pinUntil(version, expiry, now)
+	return p.pinUntil(version, expiry, now)
 }
 
 // Unpin releases the request of holder. The pin becomes transient unless it has another, but the members still share it.
@@ -215,19 +227,27 @@ func (h *History) Unpin(version uint64, holder PinHolder, now time.Duration) {
 	}
 }
 
-// PinLocally is Pin for a read that can restart at a newer version. Other members do not adopt the pin.
-func (h *History) PinLocally(version uint64, now time.Duration) (tree.Tree, error) {
-	return h.pinUntil(version, pinExpiry{keptUntil: now + wire.PinDuration}, now)
+// PinTransiently is Pin for a read that can restart at a newer version, as with wire.Pin.IsTransient.
+// Other members do not adopt the pin. Once it is evicted, its reader depends on the window.
+func (p Pinner) PinTransiently(version uint64, now time.Duration) (tree.Tree, error) {
+	return p.pinUntil(version, pinExpiry{transientUntil: now + wire.PinDuration}, now)
 }
 
-// PinTransiently is PinLocally for wire.Pin.IsTransient. Once the pin is evicted, its reader depends on the window.
-func (h *History) PinTransiently(version uint64, now time.Duration) (tree.Tree, error) {
-	return h.pinUntil(version, pinExpiry{transientUntil: now + wire.PinDuration}, now)
-}
-
-func (h *History) pinUntil(version uint64, expiry pinExpiry, now time.Duration) (tree.Tree, error) {
+func (p Pinner) pinUntil(version uint64, expiry pinExpiry, now time.Duration) (tree.Tree, error) {
+	h := p.history
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	content, err := h.pinComputed(version, expiry, now)
+	h.mutex.Unlock()
+	if !p.canReplay || !errors.Is(err, ErrNeedsReplay) {
+		return content, err
+	}
+	h.replayMutex.Lock()
+	defer h.replayMutex.Unlock()
+	return h.replayAndPin(version, expiry, now)
+}
+
+// pinComputed pins a version that is published or pinned.
+func (h *History) pinComputed(version uint64, expiry pinExpiry, now time.Duration) (tree.Tree, error) {
 	pinIndex, isPinned := h.pins.searchVersion(version)
 	if expiry.owner != 0 && len(h.window) > 0 && (!isPinned || h.pins[pinIndex].requestedUntil <= now) {
 		if err := h.pins.checkShare(expiry.owner, now, h.computeLimits().PinCount); err != nil {
@@ -242,23 +262,19 @@ func (h *History) pinUntil(version uint64, expiry pinExpiry, now time.Duration) 
 	if err != nil {
 		return tree.Tree{}, err
 	}
-	added, resetCount := h.buildPin(&base, expiry, now), h.resetCount
-	if added.version = version; version != base.version {
-		h.mutex.Unlock()
-		added.tree, added.ownBytes = replayWrites(base, version)
-		h.mutex.Lock()
+	if version != base.version {
+		return tree.Tree{}, ErrNeedsReplay
 	}
-	if h.resetCount != resetCount {
-		return tree.Tree{}, kv.Errorf(kv.CodeSnapshotExpired, "version %d was discarded when the member replaced its state", version)
-	}
-	added.divergedBytes = h.measureReplacedSince(&base)
-	h.uncheckedBytes += added.ownBytes
+	h.addPin(h.buildPin(&base, expiry, now), now)
+	return base.tree, nil
+}
+
+func (h *History) addPin(added pin, now time.Duration) {
 	h.pins.insertPin(added)
 	if len(h.pins) > h.computeLimits().getTransientPinCount() {
 		h.evictPins(now)
 	}
 	h.evictSnapshots(now)
-	return added.tree, nil
 }
 
 // findBase returns the snapshot at version, or else the one whose successorWrites lead to it.
@@ -288,29 +304,4 @@ func (h *History) buildPin(base *windowEntry, expiry pinExpiry, now time.Duratio
 // measureReplacedSince returns the divergedBytes of a new pin. The updates since base were not sampled for it, so all of them count.
 func (h *History) measureReplacedSince(base *windowEntry) uint64 {
 	return h.window[len(h.window)-1].replacedTotal - base.replacedTotal
-}
-
-// replayWrites returns the tree at an unpublished version after base, and about how many node bytes are its own.
-func replayWrites(base windowEntry, version uint64) (tree.Tree, uint64) {
-	var (
-		codec     wire.Codec
-		body      wire.CommitBody
-		bodyBytes uint64
-		set       txn.WriteSet
-	)
-	editor := base.tree.Edit()
-	for commitVersion, encoded := range base.successorWrites.iterateCommits() {
-		if commitVersion > version {
-			break
-		}
-		if err := codec.Parse(encoded, &body); err != nil {
-			panic("statemachine: the data of an applied entry changed in memory")
-		}
-		transferredBytes := set.ReplayOperations(editor, body.Txn.Operations, commitVersion)
-		bodyBytes += uint64(len(encoded) + transferredBytes) // Copies are not in the body.
-	}
-	computed, replacedBytes := editor.Finish()
-	// Deleted data is replaced, but is no part of the computed tree.
-	deletedBytes := base.tree.DataBytes() - min(base.tree.DataBytes(), computed.DataBytes())
-	return computed, bodyBytes + replacedBytes - min(replacedBytes, deletedBytes)
 }

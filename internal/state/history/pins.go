@@ -32,12 +32,13 @@ type pin struct {
 	pinExpiry
 	// replacedTotal is windowEntry.replacedTotal at version.
 	replacedTotal uint64
-	// ownBytes is the size of the nodes that were built for an unpublished version.
-	ownBytes uint64
+	// segment is nil for a published version.
+	segment *segment
 	// divergedBytes estimates the size of its nodes that the newest tree does not share.
 	divergedBytes uint64
-	// successorWrites is set for a protected snapshot that left the window early. ownBytes includes it.
+	// successorWrites is set for a protected snapshot that left the window early. It takes writeBytes.
 	successorWrites CommitList
+	writeBytes      uint64
 }
 
 // PinHolder identifies a caller that releases its pins. It must be comparable.
@@ -53,7 +54,7 @@ type pinExpiry struct {
 	// that is reported to other members, so that they cannot renew each other's pins without a reader.
 	requests       []pinRequest
 	requestedUntil time.Duration
-	// keptUntil is the expiry from other members' reports and from History.PinLocally.
+	// keptUntil is the expiry from other members' reports and for a protected snapshot.
 	keptUntil time.Duration
 	// Past both, the pin stays until transientUntil, and is evicted before all others.
 	transientUntil time.Duration
@@ -383,11 +384,11 @@ func (s *pinSet) evictTransientPins(now time.Duration, maxCount int, includesReu
 }
 
 func (s *pinSet) estimateBytes(oldest *windowEntry) uint64 {
-	var total uint64
+	total := s.measureSegments()
 	newerTotal := oldest.replacedTotal
 	for index := len(*s) - 1; index >= 0; index-- {
 		p := &(*s)[index]
-		total += p.ownBytes
+		total += p.writeBytes
 		if p.replacedTotal < newerTotal {
 			total += min(newerTotal-p.replacedTotal, p.divergedBytes, p.tree.Size().Footprint)
 			newerTotal = p.replacedTotal
