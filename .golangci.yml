@@ -150,6 +150,7 @@ linters:
           deny: *module
           allow:
             - holloway.example/rootcast/internal/platform/event$
+            - holloway.example/rootcast/internal/platform/flow
             - holloway.example/rootcast/internal/model/kv
             - holloway.example/rootcast/internal/member
             - holloway.example/rootcast/internal/server

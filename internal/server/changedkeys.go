@@ -86,7 +86,7 @@ func (c *changedKeys) iterateDeletedKeys(start string) iter.Seq[string] {
 // It stops once that exceeds maxBytes, and entries is then incomplete.
 func (c *changedKeys) readChanges(target kv.WatchTarget, maxBytes int) (entries []wire.ListEntry, totalBytes int) {
 	for key := range c.iterateKeys(target.Key) {
-		if key != target.Key && !(target.IsPrefix && strings.HasPrefix(key, target.Key)) {
+		if key != target.Key && (!target.IsPrefix || !strings.HasPrefix(key, target.Key)) {
 			break
 		}
 		entry := wire.ListEntry{Key: []byte(key), Item: getItem(c.After, key)}
