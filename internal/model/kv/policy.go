@@ -29,6 +29,8 @@ type Grant struct {
 	Rate       uint32
 	Prefix     string
 	IsWritable bool
+	// IsJob is set by ChangeStartJob, with PolicyFeatures.MarksJobs. Only members have it.
+	IsJob bool
 	// StartVersion is the oldest snapshot that the grant covers: User has been able to read Prefix since then.
 	// It is zero for a grant that was made without lifetimes. See ApplyChanges.
 	StartVersion uint64

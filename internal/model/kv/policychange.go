@@ -97,6 +97,8 @@ type PolicyFeatures struct {
 	LimitBytes int
 	// HasRates enables ChangeSetRate.
 	HasRates bool
+	// MarksJobs enables Grant.IsJob.
+	MarksJobs bool
 }
 
 // ApplyChanges returns the policy after all of changes, at version, or an error.

@@ -49,14 +49,14 @@ func codeStartVersions(c *Codec, grants []kv.Grant) {
 
 func codeGrant(c *Codec, grant *kv.Grant) {
 	if c.isDecoding {
-		grant.StartVersion, grant.Rate = 0, 0
+		grant.StartVersion, grant.Rate, grant.IsJob = 0, 0, false
 	}
 	Uint(c, &grant.User)
 	c.String(&grant.Prefix)
 	c.Bool(&grant.IsWritable)
 }
 
-// Policy is a whole policy, as a checkpoint holds it. The lifetimes and then the rates come last, and are omitted if no rule has one.
+// Policy is a whole policy, as a checkpoint holds it. The lifetimes, the rates and the marks of jobs come last, each only if it or a later one is needed.
 type Policy struct {
 	Version uint64
 	Grants  []kv.Grant
@@ -82,7 +82,8 @@ func (m *Policy) Code(c *Codec) {
 		}
 	})
 	endsWithGrants := func(quota kv.Quota) bool { return quota.EndsWithGrants }
-	hasRates := slices.ContainsFunc(m.Grants, func(grant kv.Grant) bool { return grant.Rate != 0 })
+	hasJobs := slices.ContainsFunc(m.Grants, func(grant kv.Grant) bool { return grant.IsJob })
+	hasRates := hasJobs || slices.ContainsFunc(m.Grants, func(grant kv.Grant) bool { return grant.Rate != 0 })
 	if c.isDecoding && len(c.buffer) > 0 || hasRates || hasStartVersions(m.Grants) || slices.ContainsFunc(m.Quotas, endsWithGrants) {
 		codeStartVersions(c, m.Grants)
 		for index := range m.Quotas {
@@ -92,6 +93,11 @@ func (m *Policy) Code(c *Codec) {
 	if c.HasTrailer(hasRates) {
 		for index := range m.Grants {
 			Uint(c, &m.Grants[index].Rate)
+		}
+	}
+	if c.HasTrailer(hasJobs) {
+		for index := range m.Grants {
+			c.Bool(&m.Grants[index].IsJob)
 		}
 	}
 }

@@ -70,6 +70,9 @@ func sumRuleChecksums(grants []kv.Grant, quotas []kv.Quota) (sum uint64) {
 	}
 	for _, grant := range grants {
 		sum += replicated.HashNumbers(hashPrefix(grant.Prefix, grant.IsWritable), uint64(grant.User), grant.StartVersion)
+		if grant.IsJob {
+			sum += replicated.HashNumbers(uint64(grant.User), xxh3.HashString(grant.Prefix))
+		}
 		if grant.Rate != 0 {
 			sum += replicated.HashNumbers(uint64(grant.Rate), uint64(grant.User), xxh3.HashString(grant.Prefix))
 		}

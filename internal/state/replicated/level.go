@@ -91,5 +91,7 @@ func (l Level) GuessesTTLWriters() bool { return l < LevelProvenance }
 
 // GetPolicyFeatures returns the kinds of policy change that the level has.
 func (l Level) GetPolicyFeatures() kv.PolicyFeatures {
-	return kv.PolicyFeatures{HasLifetimes: !l.LacksGrantLifetimes(), HasRootJobs: l >= LevelFencing, HasRates: l >= LevelCapacity}
+	return kv.PolicyFeatures{
+		HasLifetimes: !l.LacksGrantLifetimes(), HasRootJobs: l >= LevelFencing, HasRates: l >= LevelCapacity, MarksJobs: l >= LevelIntegrity,
+	}
 }
