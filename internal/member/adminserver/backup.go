@@ -72,20 +72,21 @@ func (s *Server) serveBackup(call *adminCall, request admin.BackupRequest) {
 }
 
 func (s *backupStream) advance() {
-	switch {
+	// A state without a tree has the index 0, and can replace this one at any time.
+	switch state := s.applier.GetMachine().State(); {
 	case s.IsStopped:
 		s.finish(base.ErrStopped)
 	case s.call.isClosed:
 		s.finish(kv.Errorf(kv.CodeUnavailable, "the administrator disconnected"))
 	case s.Loop.Now()-s.progressTime > admin.StallTimeout:
 		s.finish(kv.Errorf(kv.CodeUnavailable, "the backup made no progress for %s", admin.StallTimeout))
-	case s.applier.GetMachine().State().Index < s.minIndex || s.call.conn.QueuedBytes() > 0:
+	case state.Index < s.minIndex || s.call.conn.QueuedBytes() > 0:
 		s.timer.Reset(backupPollInterval)
 	case s.hasSentLast:
 		s.finish(nil)
 	default:
 		if !s.hasCaptured {
-			s.captureState(s.applier.GetMachine().State())
+			s.captureState(state)
 		}
 		s.sendChunk()
 	}

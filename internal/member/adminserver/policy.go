@@ -74,6 +74,10 @@ func (s *Server) confirmLeadership(call *adminCall, serve func()) {
 
 func (s *Server) reportPolicy(call *adminCall) {
 	state := s.Pipeline.Applier.GetMachine().State()
+	if state.Index == 0 {
+		call.finish(base.ErrStopped)
+		return
+	}
 	report := admin.PolicyReport{Usages: []admin.QuotaUsage{{Bytes: state.Limits.QuotaBytes, UsedBytes: state.Tree.DataBytes()}}}
 	s.BackgroundWorker.Do(func() {
 		for grant := range state.Policy.FindGrantsWithin(call.peer.Prefix) {

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
@@ -48,6 +49,10 @@ func (s *Frontend) Inspect(message *wire.Inspect, done func(*wire.InspectReply, 
 			return
 		}
 		state, reply := s.replica.GetState(), new(wire.InspectReply)
+		if state.Index == 0 {
+			done(nil, base.ErrStopped)
+			return
+		}
 		queue.submit(message.User, func() (err error) {
 			reply.Inspection, err = state.InspectPrefix(message.Prefix, message.User)
 			return err
