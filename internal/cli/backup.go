@@ -83,6 +83,9 @@ func backUpDataDirectory(command *cobra.Command, dataDirectory, path string) err
 	err := createFileAtomically(path, moveWithoutReplacing, func(output io.Writer) error {
 		// The replay of the log cannot be canceled, so after a signal it ends with the process.
 		result := make(chan error, 1)
+		if err := node.EnforceMemoryLimit(ctx, result); err != nil {
+			return err
+		}
 		go func() {
 			var err error
 			token, err = node.BackUpDataDirectory(dataDirectory, output)
