@@ -6,14 +6,17 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/storage"
 	"holloway.example/rootcast/internal/member/treefiles"
+	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/state/history"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
@@ -58,6 +61,12 @@ type Applier struct {
 	// These belong to the execution.
 	Replicated
 	reportedCount int // of the machine's pending commits
+	work          WorkLog
+	// lastBuild returns once the observers have the update of publishTime. It is nil while they have no tree.
+	lastBuild   func() State
+	publishTime time.Duration
+	// onRelease is called once the observers have released their trees for the entry at index.
+	onRelease func(index uint64, empty tree.Tree)
 	// These belong to the build.
 	update  *statemachine.Update // the newest
 	samples []IndexedDigest
@@ -69,6 +78,7 @@ type State struct {
 	Term         uint64
 	Members      membership.Set
 	Samples      []IndexedDigest // oldest first, and immutable
+	Work         WorkLog
 	NextDeadline time.Duration
 	HasDeadline  bool
 	ExpiredCount int // of the newest update
@@ -127,7 +137,8 @@ func (a *Applier) GetMachine() *statemachine.Machine { return a.sharedMachine.Lo
 
 // Replace discards the current state for state, without telling the observers.
 func (a *Applier) Replace(state Replicated) {
-	a.Replicated, a.samples = state, nil
+	a.Replicated, a.samples, a.work, a.lastBuild = state, nil, WorkLog{}, nil
+	state.Machine.OnRelease = a.releaseTrees
 	a.sharedMachine.Store(state.Machine)
 	a.Layout.Store(nil)
 }
@@ -136,7 +147,7 @@ func (a *Applier) Replace(state Replicated) {
 func (a *Applier) DescribeState() State { return a.describeBuild(a.describeExecution()) }
 
 func (a *Applier) describeExecution() State {
-	return State{Term: a.Term, Members: a.Members, err: cmp.Or(a.membersErr, a.Machine.Err())}
+	return State{Term: a.Term, Members: a.Members, Work: a.work, err: cmp.Or(a.membersErr, a.Machine.Err())}
 }
 
 // describeBuild completes a result of describeExecution.
@@ -150,6 +161,7 @@ func (a *Applier) applyEntry(entry *raftpb.Entry) {
 	a.Index, a.Term = entry.GetIndex(), entry.GetTerm()
 	if !membership.IsChange(entry) {
 		a.Machine.Apply(a.Index, entry.GetData())
+		a.work.addEntry(a.Index, len(entry.GetData())+base.EntryOverheadBytes, a.Machine.GetEntryCost())
 		return
 	}
 	if _, next, err := membership.DecodeChange(entry); err != nil {
@@ -163,15 +175,25 @@ func (a *Applier) applyEntry(entry *raftpb.Entry) {
 // minEarlyResultCount results pay for their own wakeups, so they do not wait for the execution of further entries.
 const minEarlyResultCount = 128
 
-// executeEntries decides the commands of entries, and reports the results of their commits.
+// A build takes no further entry once its batch retains maxBuildBytes or has cost maxBuildTime. Renewals and fresh reads wait for it.
+const (
+	maxBuildBytes = 32 << 20
+	maxBuildTime  = 250 * time.Millisecond
+)
+
+// executeEntries decides the commands of the first executedCount entries, and reports the results of their commits.
+// It stops early only if isBatchFull, and a build must then start before the next call.
 // With hasExpiryBacklog, no result waits for the next entry.
-func (a *Applier) executeEntries(entries []*raftpb.Entry, hasExpiryBacklog bool) {
-	for position, entry := range entries {
-		a.applyEntry(entry)
-		if position == len(entries)-1 || hasExpiryBacklog || len(a.Machine.GetPendingCommits())-a.reportedCount >= minEarlyResultCount {
+func (a *Applier) executeEntries(entries []*raftpb.Entry, hasExpiryBacklog bool) (executedCount int, isBatchFull bool) {
+	for executedCount < len(entries) && !isBatchFull {
+		a.applyEntry(entries[executedCount])
+		executedCount++
+		isBatchFull = a.Machine.IsBatchFull(maxBuildBytes) || a.Machine.GetPendingCost().EstimateTime() >= maxBuildTime
+		if executedCount == len(entries) || isBatchFull || hasExpiryBacklog || len(a.Machine.GetPendingCommits())-a.reportedCount >= minEarlyResultCount {
 			a.reportResults()
 		}
 	}
+	return executedCount, isBatchFull
 }
 
 func (a *Applier) reportResults() {
@@ -187,15 +209,16 @@ func (a *Applier) reportResults() {
 // startBuild takes constant time. build publishes the entries that were executed before it, and may overlap executeEntries.
 func (a *Applier) startBuild(now time.Duration) (build func() State) {
 	executed, finishPublish := a.describeExecution(), a.Machine.StartPublish()
-	a.reportedCount = 0
-	return func() State {
+	a.reportedCount, a.publishTime = 0, now
+	a.lastBuild = sync.OnceValue(func() State {
 		update := finishPublish()
 		a.publish(update, now)
 		if isDigestSampled(update.Index) {
 			a.samples = append(slices.Clip(a.samples[len(a.samples)/maxDigestSamples:]), IndexedDigest{Index: update.Index, Digest: update.Digest})
 		}
 		return a.describeBuild(executed)
-	}
+	})
+	return a.lastBuild
 }
 
 func isDigestSampled(index uint64) bool { return index%DigestSampleInterval == 0 }
@@ -205,11 +228,31 @@ func (a *Applier) publishReset(now time.Duration) {
 	update := *a.Machine.Publish()
 	update.IsReset = true
 	a.publish(&update, now)
+	a.lastBuild, a.publishTime = func() State { return State{} }, now
 }
 
 // releaseState is Clear that also makes the history and the observers release their trees.
 func (a *Applier) releaseState(now time.Duration) {
 	a.Clear()
+	a.publishRelease(now)
+}
+
+// releaseTrees implements statemachine.Machine.OnRelease. Nothing is served until the next build.
+func (a *Applier) releaseTrees() {
+	waitForBuild := a.lastBuild
+	if a.lastBuild = nil; waitForBuild != nil {
+		waitForBuild()
+	}
+	a.update = newEmptyMachine().Publish()
+	if waitForBuild != nil {
+		a.logger.Warn("a log entry of an earlier release rewrites too much to keep the previous snapshot; nothing is served until it is applied", "index", a.Index)
+		a.publishRelease(a.publishTime)
+		a.onRelease(a.Index, a.update.Tree)
+	}
+}
+
+// publishRelease gives the history and the observers a.update, which is of an empty log.
+func (a *Applier) publishRelease(now time.Duration) {
 	a.History.Add(a.update.GetHistoryUpdate(), now)
 	for _, observer := range a.observers {
 		if holder, isHolder := observer.(TreeHolder); isHolder {

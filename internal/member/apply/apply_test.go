@@ -2,7 +2,6 @@ package apply
 
 import (
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -10,11 +9,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/model/kv"
-	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/event/simulated"
-	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 func TestUnappliedLogStopsAtUnsafeEntries(t *testing.T) {
@@ -72,28 +68,5 @@ func TestPipelineFinishesJobsInOrderAndSamplesDigests(t *testing.T) {
 	}
 	if count := len(pipeline.Applied.Samples); count != 600/DigestSampleInterval {
 		t.Errorf("there are %d digest samples, expected %d", count, 600/DigestSampleInterval)
-	}
-}
-
-func TestReplayEndsBatchOfSmallOperations(t *testing.T) {
-	const operationCount = 1 << 16
-	var codec wire.Codec
-	var entries []*raftpb.Entry
-	commit := wire.CommitBody{Txn: kv.Txn{Operations: slices.Repeat([]kv.Operation{{Kind: kv.OperationPut, Key: "k"}}, operationCount)}}
-	for index := range uint64(replayBatchBytes/replayWriteBytes/operationCount + 1) {
-		commit.ID.Sequence = index + 1
-		data := statemachine.EncodeEntry(0, statemachine.AppendCommit(nil, 0, codec.Append(nil, &commit)))
-		entries = append(entries, &raftpb.Entry{Index: new(index + 1), Data: data})
-	}
-	applier, runs := NewApplier(nil), make(chan []*raftpb.Entry)
-	var executor sync.WaitGroup
-	executor.Go(func() { applier.executeRuns(runs) })
-	runs <- entries
-	runs <- nil // This is received once entries have been executed.
-	pendingCount := applier.Machine.CountPendingWrites()
-	close(runs)
-	executor.Wait()
-	if version := applier.Machine.State().Version; pendingCount != operationCount || version != uint64(len(entries)) {
-		t.Errorf("%d writes were pending and the final version is %d, expected %d and %d", pendingCount, version, operationCount, len(entries))
 	}
 }

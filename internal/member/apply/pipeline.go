@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/platform/event"
 )
 
@@ -30,7 +31,13 @@ type Pipeline struct {
 	jobs                    []applyJob // not started
 	// executed and building hold the done callbacks of the jobs that wait for the next build and for the running one.
 	executed, building []func()
-	unbuiltBytes       int
+	// unbuiltBytes is the size of the entries in executed, or their work if that is more.
+	unbuiltBytes int
+	// isBatchFull means that no further entry may join them.
+	isBatchFull bool
+	// releasedTree replaces the tree of a state below releasedIndex, which is zero unless Applier.releaseTrees has run since the last build.
+	releasedTree  tree.Tree
+	releasedIndex uint64
 }
 
 // applyJob has entries, or work, or neither.
@@ -40,7 +47,20 @@ type applyJob struct {
 }
 
 // CreateWorkers must run on the loop, before the first job.
-func (p *Pipeline) CreateWorkers() { p.executor, p.builder = p.Loop.NewWorker(), p.Loop.NewWorker() }
+func (p *Pipeline) CreateWorkers() {
+	p.executor, p.builder = p.Loop.NewWorker(), p.Loop.NewWorker()
+	p.Applier.onRelease = func(index uint64, empty tree.Tree) {
+		p.Loop.Post(func() {
+			p.releasedIndex, p.releasedTree = index, empty
+			p.releaseTree(empty)
+		})
+	}
+}
+
+// releaseTree keeps the other fields of Applied, which Raft needs.
+func (p *Pipeline) releaseTree(empty tree.Tree) {
+	p.Applied.Snapshot.Tree, p.Applied.Snapshot.Version = empty, 0
+}
 
 // CanExecute reports whether no job waits for execution or is in it. Entries that are held back until then share a job.
 func (p *Pipeline) CanExecute() bool { return !p.isExecuting && len(p.jobs) == 0 }
@@ -89,7 +109,7 @@ func (p *Pipeline) startJobs() {
 
 // mustWaitForBuild also ends a build at each sampled index, so that all members have a digest there.
 func (p *Pipeline) mustWaitForBuild(job *applyJob) bool {
-	return p.isBuilding && (job.work != nil || p.hasUnbuiltEntries() && isDigestSampled(p.Applier.Index))
+	return p.isBuilding && (job.work != nil || p.hasUnbuiltEntries() && (p.isBatchFull || isDigestSampled(p.Applier.Index)))
 }
 
 func (p *Pipeline) startJob(job applyJob) {
@@ -101,10 +121,7 @@ func (p *Pipeline) startJob(job applyJob) {
 			p.finishExecution()
 		})
 	case len(job.entries) > 0:
-		p.isExecuting, p.executed = true, append(p.executed, job.done)
-		p.unbuiltBytes += base.MeasureEntries(job.entries)
-		hasExpiryBacklog := p.Applied.HasExpiryBacklog()
-		p.runStage(p.executor, func() { p.Applier.executeEntries(job.entries, hasExpiryBacklog) }, p.finishExecution)
+		p.startExecution(job)
 	case p.hasUnbuiltEntries():
 		p.executed = append(p.executed, job.done)
 	case p.isBuilding:
@@ -112,6 +129,23 @@ func (p *Pipeline) startJob(job applyJob) {
 	default:
 		job.done()
 	}
+}
+
+// startExecution returns the entries that do not fit in the batch to the head of the queue.
+func (p *Pipeline) startExecution(job applyJob) {
+	p.isExecuting, p.executed = true, append(p.executed, job.done)
+	p.unbuiltBytes += base.MeasureEntries(job.entries)
+	hasExpiryBacklog := p.Applied.HasExpiryBacklog()
+	var executedCount int
+	var isBatchFull bool
+	p.runStage(p.executor, func() { executedCount, isBatchFull = p.Applier.executeEntries(job.entries, hasExpiryBacklog) }, func() {
+		p.isBatchFull, p.unbuiltBytes = isBatchFull, max(p.unbuiltBytes, int(convertToWorkBytes(p.Applier.Machine.GetPendingCost())))
+		if executedCount < len(job.entries) {
+			p.executed[len(p.executed)-1] = func() {}
+			p.jobs = slices.Insert(p.jobs, 0, applyJob{entries: job.entries[executedCount:], done: job.done})
+		}
+		p.finishExecution()
+	})
 }
 
 // runStage runs the execution or the build of the unbuilt entries. An execution may wait for the running build.
@@ -141,11 +175,16 @@ func (p *Pipeline) startBuild() {
 		p.isBuilding, p.building = false, nil
 		p.startJobs()
 	})
-	p.isBuilding, p.building, p.executed, p.unbuiltBytes = true, p.executed, nil, 0
+	p.isBuilding, p.building, p.executed, p.unbuiltBytes, p.isBatchFull = true, p.executed, nil, 0, false
 }
 
 func (p *Pipeline) setApplied(applied State) {
 	p.Applied = applied
+	if applied.Snapshot.Index < p.releasedIndex {
+		p.releaseTree(p.releasedTree)
+	} else {
+		p.releasedIndex = 0
+	}
 	if applied.err != nil {
 		p.Halt(applied.err)
 	}

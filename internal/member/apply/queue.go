@@ -47,6 +47,11 @@ func (q *Queue) StartJob(commitIndex uint64) {
 	}
 }
 
+// ScaleToLogBytes returns the size of the next entries that probably take as long to apply as ordinary ones of workBytes.
+func (q *Queue) ScaleToLogBytes(workBytes int) int {
+	return q.pipeline.Applied.Work.ScaleToLogBytes(workBytes)
+}
+
 // HasExecuted reports whether the entry at index is known to be executed. Its tree may not be built yet.
 func (q *Queue) HasExecuted(index uint64) bool {
 	return index <= q.pipeline.Applied.Snapshot.Index || index <= q.Unapplied.takenIndex && q.pipeline.CanExecute()
@@ -100,10 +105,7 @@ func (q *Queue) PublishReset(replacement *Replicated, done func()) {
 // No entry may be queued behind it, because a failure leaves the state of an empty log.
 func (q *Queue) reloadState(done func()) {
 	p, now := q.pipeline, q.Loop.Now()
-	p.Do(func() { p.Applier.releaseState(now) }, func() {
-		// Raft needs the other fields.
-		p.Applied.Snapshot.Tree, p.Applied.Snapshot.Version = p.Applier.update.Tree, 0
-	})
+	p.Do(func() { p.Applier.releaseState(now) }, func() { p.releaseTree(p.Applier.update.Tree) })
 	var err error
 	q.runExclusively(func(a *Applier) {
 		if err = a.loadCheckpoint(q.Store); err == nil {

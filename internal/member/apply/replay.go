@@ -19,18 +19,20 @@ import (
 const (
 	// replayQueueLength is the number of reads by which a replay runs ahead.
 	replayQueueLength = 4
-	// replayBatchBytes is the size of the entries that a replay applies to the tree at
+	// replayBatchBytes is the memory of the entries that a replay applies to the tree at
 	// once. A larger batch shares more of its paths, and needs more memory.
 	replayBatchBytes = 128 << 20
 	// replayHeapDivisor bounds a batch by the Go runtime's memory limit too. Several batches are in memory, beside their garbage.
 	replayHeapDivisor = 24
-	// replayWriteBytes makes a batch's writes count too, because each takes about this much memory, however short it is in the log.
-	replayWriteBytes = 128
 )
+
+func newEmptyMachine() *statemachine.Machine {
+	return statemachine.New(0, 0, statemachine.DefaultLimits())
+}
 
 // Clear replaces the state by that of an empty log, which is never served.
 func (a *Applier) Clear() {
-	a.Replace(Replicated{Machine: statemachine.New(0, 0, statemachine.DefaultLimits())})
+	a.Replace(Replicated{Machine: newEmptyMachine()})
 	a.update = a.Machine.Publish()
 }
 
@@ -92,19 +94,20 @@ func (a *Applier) replayEntries(store *storage.Store) error {
 
 // executeRuns returns once runs is closed and all its entries are published.
 func (a *Applier) executeRuns(runs <-chan []*raftpb.Entry) {
-	batchBytes := 0
 	for entries := range runs {
-		maxBatchBytes := int(min(replayBatchBytes, debug.SetMemoryLimit(-1)/replayHeapDivisor))
-		for _, entry := range entries {
-			a.applyEntry(entry)
-			batchBytes += len(entry.GetData())
-			if max(batchBytes, a.Machine.CountPendingWrites()*replayWriteBytes) >= maxBatchBytes {
-				a.Machine.SkipPublish()
-				batchBytes = 0
-			}
-		}
+		a.replayRun(entries)
 	}
 	a.Machine.Publish()
+}
+
+// replayRun applies entries, and starts the build of each full batch.
+func (a *Applier) replayRun(entries []*raftpb.Entry) {
+	maxBatchBytes := int(min(replayBatchBytes, debug.SetMemoryLimit(-1)/replayHeapDivisor))
+	for _, entry := range entries {
+		if a.applyEntry(entry); a.Machine.IsBatchFull(maxBatchBytes) {
+			a.Machine.SkipPublish()
+		}
+	}
 }
 
 // ReadLog returns all entries from firstIndex on.
@@ -124,9 +127,8 @@ func (a *Applier) ReplayWholeLog(store *storage.Store) (*statemachine.State, err
 	if err != nil {
 		return nil, err
 	}
-	for _, entry := range uncommitted {
-		a.applyEntry(entry)
-	}
+	a.update = newEmptyMachine().Publish() // The last update would retain every node that the replay replaces.
+	a.replayRun(uncommitted)
 	a.update = a.Machine.Publish()
 	if a.Index == 0 {
 		return nil, errors.New("the member has no log: it had not caught up from its peers")

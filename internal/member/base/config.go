@@ -83,7 +83,7 @@ type Config struct {
 	TickInterval time.Duration
 	// SpareDelay is the time for which a voter must have been failing before this member, as the leader, promotes a spare.
 	SpareDelay time.Duration
-	// CheckpointLogBytes is the least log growth that triggers a checkpoint. A larger
+	// CheckpointLogBytes is the least log growth, in size or in work, that triggers a checkpoint. A larger
 	// store waits longer. The in-memory log, log files, checkpoint parts and
 	// transfer chunks scale down with it, so a small value exercises every path.
 	CheckpointLogBytes int64
@@ -150,7 +150,7 @@ func (c *Config) GetElectionTimeout() time.Duration { return ElectionTicks * c.T
 // GetChunkBytes is the size of one step of writing or transferring a checkpoint.
 func (c *Config) GetChunkBytes() int { return int(min(c.CheckpointLogBytes/4+1, 1<<20)) }
 
-// GetMaxUnappliedBytes is the apply backlog at which a follower stops taking entries. Small commits of that size take
+// GetMaxUnappliedBytes is the apply backlog, in size or in work, at which a follower stops taking entries. Small commits of that size take
 // about 0.1 s to apply. So while a majority is short of CPU, commits slow down, and fresh reads wait little longer than that.
 func (c *Config) GetMaxUnappliedBytes() int {
 	return int(min(2*c.CheckpointLogBytes, 8*MaxEntryBytes))

@@ -40,6 +40,7 @@ type CaptureFunc func(done func(apply.Captured))
 type Writer struct {
 	*base.Instance
 	Applied *statemachine.Snapshot // read-only
+	Work    *apply.WorkLog         // read-only
 	Capture CaptureFunc
 	Layout  *atomic.Pointer[treefiles.Layout]
 	// FindTruncateIndex returns the index up to which the checkpoint at index lets the log be dropped.
@@ -122,6 +123,11 @@ func (w *Writer) planCheckpoint(snapshot *statemachine.Snapshot) *treefiles.Plan
 	return treefiles.NewPlan(w.Layout.Load(), w.Store.ListPartBytes(), snapshot, uint64(w.Config.CheckpointLogBytes))
 }
 
+// measureLog returns what a restart must replay: the size of the log after the checkpoint, or its work if that is more.
+func (w *Writer) measureLog() int64 {
+	return max(w.Store.LogBytes(), w.Work.MeasureSince(w.Store.Checkpoint().Metadata.GetIndex()))
+}
+
 // measureRewrittenBytes updates rewrittenBytes, once for each CheckpointLogBytes of log.
 func (w *Writer) measureRewrittenBytes(logBytes int64) {
 	if logBytes < w.measuredLogBytes || logBytes >= w.measuredLogBytes+w.Config.CheckpointLogBytes {
@@ -143,7 +149,7 @@ func (w *Writer) StartIfDue(isPeerWriting bool, minIndex uint64) bool {
 	if w.job != nil || w.TickCount < w.RetryTick || w.Applied.Index <= w.Store.Checkpoint().Metadata.GetIndex() {
 		return false
 	}
-	logBytes := w.Store.LogBytes()
+	logBytes := w.measureLog()
 	w.measureRewrittenBytes(logBytes)
 	threshold := w.computeThreshold()
 	// A checkpoint slows a member's syncs, which commits notice only if a majority is slow.
@@ -160,7 +166,7 @@ func (w *Writer) StartIfDue(isPeerWriting bool, minIndex uint64) bool {
 		if w.job != job {
 			return
 		}
-		job.info, job.plan, job.startLogBytes = captured.DescribeCheckpoint(), w.planCheckpoint(&captured.State.Snapshot), w.Store.LogBytes()
+		job.info, job.plan, job.startLogBytes = captured.DescribeCheckpoint(), w.planCheckpoint(&captured.State.Snapshot), w.measureLog()
 		job.cursor = newSweepCursor(&w.Config, captured.State, func(sweep *tree.Sweep, visit func(record []byte) error) error {
 			job.headBytes.Store(job.writtenBytes.Load())
 			return job.plan.Export(sweep, job.writer.StartPart, visit)
@@ -176,7 +182,7 @@ func (w *Writer) StartIfDue(isPeerWriting bool, minIndex uint64) bool {
 // isUrgent reports whether the job must not pause: memory is short, or the next restart would have too much log to replay.
 // A job that writes writeAmplification times as fast as the log grows ends before the next one is due.
 func (w *Writer) isUrgent() bool {
-	return w.isRequired || w.job.writtenBytes.Load() < writeAmplification*(w.Store.LogBytes()-w.job.startLogBytes)
+	return w.isRequired || w.job.writtenBytes.Load() < writeAmplification*(w.measureLog()-w.job.startLogBytes)
 }
 
 func (w *Writer) continueCheckpoint() {

@@ -35,6 +35,7 @@ func newWriter(t *testing.T, memory base.Memory, isDurable *bool) (*Writer, *sim
 	base.MustSucceed(env.Config.Resolve())
 	return &Writer{
 		Instance: &base.Instance{Env: env, Store: store}, Applied: &machine.Publish().Snapshot,
+		Work:              new(apply.WorkLog),
 		Layout:            new(atomic.Pointer[treefiles.Layout]),
 		Capture:           func(done func(apply.Captured)) { done(apply.Captured{State: machine.State(), Index: 1, Term: 1}) },
 		FindTruncateIndex: func(index uint64) (uint64, bool) { return index, *isDurable },

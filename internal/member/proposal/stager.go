@@ -9,12 +9,16 @@ import (
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/flow"
 	"holloway.example/rootcast/internal/state/statemachine"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 const (
 	// maxStagedBytes leaves room for the largest commit beside one user's half.
 	maxStagedBytes  = 2 * base.MaxBacklogBytes
 	maxRefusalDelay = 5 * time.Second
+	// No large commit is completed while the estimated time of the unapplied ones has reached maxUnappliedTime, even in an idle store:
+	// the next small commit or renewal waits for all of them.
+	maxUnappliedTime = 500 * time.Millisecond
 	// An apply that takes longer than these was stalled by something other than its commit. The pause after it must not multiply that stall.
 	maxApplyTimePerByte, maxApplyTime = time.Microsecond, time.Second
 )
@@ -47,9 +51,10 @@ type Stager struct {
 	commitsByTag map[uint64]*stagedCommit
 	// current has left the queue, and is nil unless a part of it is still to be proposed.
 	current *stagedCommit
-	// unapplied lists the proposed entries, and unappliedCost is the sum of their costs.
-	unapplied     []stagedEntry
-	unappliedCost int
+	// unapplied lists the proposed entries, and unappliedBytes and unappliedTime are their sums.
+	unapplied      []stagedEntry
+	unappliedBytes int
+	unappliedTime  time.Duration
 	// refusals holds, oldest first, the errors of commits that did not fit. Each is sent when a commit leaves, or
 	// after maxRefusalDelay, because the retry that it causes transfers the whole commit again.
 	refusals []delayedRefusal
@@ -70,10 +75,11 @@ type stagedCommit struct {
 	proposedBytes int
 }
 
-// stagedEntry costs its own size, or that of the whole commit if it completes one.
+// stagedEntry has its own size, or the size and the estimated time of the whole commit if it completes one.
 type stagedEntry struct {
 	index      uint64
-	cost       int
+	byteCount  int
+	applyTime  time.Duration
 	isLast     bool
 	commitTime time.Duration // zero while it is uncommitted
 }
@@ -155,7 +161,7 @@ func (s *Stager) RefuseCommits(err error) {
 		s.current.Refused(err)
 		s.removeCommit(s.current)
 	}
-	s.unapplied, s.unappliedCost = nil, 0
+	s.unapplied, s.unappliedBytes, s.unappliedTime = nil, 0, 0
 }
 
 // WithdrawCommit reports whether it has refused the commit. One with fragments in the log or at the leader is completed, so that they are not wasted.
@@ -185,9 +191,9 @@ func (s *Stager) observeProgress(commitIndex, appliedIndex uint64, now time.Dura
 	}
 	for len(s.unapplied) > 0 && s.unapplied[0].index <= appliedIndex {
 		entry := s.unapplied[0]
-		s.unapplied, s.unappliedCost = s.unapplied[1:], s.unappliedCost-entry.cost
+		s.unapplied, s.unappliedBytes, s.unappliedTime = s.unapplied[1:], s.unappliedBytes-entry.byteCount, s.unappliedTime-entry.applyTime
 		if entry.isLast {
-			s.CongestionWindow.ObserveLargeApply(min(now-entry.commitTime, time.Duration(entry.cost)*maxApplyTimePerByte, maxApplyTime), now)
+			s.CongestionWindow.ObserveLargeApply(min(now-entry.commitTime, time.Duration(entry.byteCount)*maxApplyTimePerByte, maxApplyTime), now)
 		}
 	}
 }
@@ -220,22 +226,23 @@ func (s *Stager) ProposeFragments(log Log, commitIndex, appliedIndex uint64, now
 			return
 		}
 		staged := s.current
-		if s.CongestionWindow.RequestStagedBytes(s.unappliedCost, now) == 0 {
+		if s.CongestionWindow.RequestStagedBytes(s.unappliedBytes, now) == 0 {
 			return
 		}
 		// Two fragments in flight keep the network busy while one is synced.
 		end := min(staged.proposedBytes+min(s.CongestionWindow.GetLimit(now)/2, maxBytes), len(staged.Data))
-		entry := stagedEntry{cost: end - staged.proposedBytes, isLast: end == len(staged.Data)}
-		if entry.isLast && !s.CongestionWindow.MayApplyLarge(now) {
+		entry := stagedEntry{byteCount: end - staged.proposedBytes, isLast: end == len(staged.Data)}
+		if entry.isLast && (s.unappliedTime >= maxUnappliedTime || !s.CongestionWindow.MayApplyLarge(now)) {
 			return
 		}
 		part := Batch{Data: staged.Data}
-		if entry.cost < len(staged.Data) {
+		if entry.byteCount < len(staged.Data) {
 			s.fragment = statemachine.AppendFragment(s.fragment[:0], staged.Data, staged.proposedBytes, end)
 			part.Data = s.fragment
 		}
 		if entry.isLast {
-			part.Accepted, entry.cost = staged.Accepted, len(staged.Data)
+			body, _ := statemachine.FindFirstCommit(staged.Data)
+			part.Accepted, entry.byteCount, entry.applyTime = staged.Accepted, len(staged.Data), txn.MeasureRequest(body).EstimateTime()
 		}
 		index, err := log.ProposeFragment(part)
 		if err != nil {
@@ -245,7 +252,7 @@ func (s *Stager) ProposeFragments(log Log, commitIndex, appliedIndex uint64, now
 		}
 		s.CongestionWindow.RecordSent(len(part.Data))
 		staged.proposedBytes, entry.index = end, index
-		s.unapplied, s.unappliedCost = append(s.unapplied, entry), s.unappliedCost+entry.cost
+		s.unapplied, s.unappliedBytes, s.unappliedTime = append(s.unapplied, entry), s.unappliedBytes+entry.byteCount, s.unappliedTime+entry.applyTime
 		if entry.isLast {
 			s.removeCommit(s.current)
 		}

@@ -163,9 +163,12 @@ func (n *Node) isReplyToEarlierTerm(message *raftpb.Message) bool {
 		message.GetTerm() == n.node.BasicStatus().GetTerm()
 }
 
-func (n *Node) isApplyBehind() bool {
-	return n.Log.UnappliedBytes > n.Config.GetMaxUnappliedBytes() && n.Applies.JobCount > 0
+// getFreeApplyBytes returns the size of the further entries that the apply backlog has room for. It is negative past the limit.
+func (n *Node) getFreeApplyBytes() int {
+	return n.Applies.ScaleToLogBytes(n.Config.GetMaxUnappliedBytes()) - n.Log.UnappliedBytes
 }
+
+func (n *Node) isApplyBehind() bool { return n.getFreeApplyBytes() < 0 && n.Applies.JobCount > 0 }
 
 // observeContact notes a message that the node has just stepped.
 func (n *Node) observeContact(peer *peernet.Peer, message *raftpb.Message, sender peernet.Freshness) {

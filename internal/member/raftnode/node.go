@@ -113,7 +113,7 @@ func (n *Node) createParts() {
 	n.Applies = apply.NewQueue(n.Instance, n.options.Disk.Pipeline, n.finishApply)
 	n.Checkpointer = checkpoint.Writer{
 		Instance: n.Instance, Applied: &n.applied.Snapshot, Capture: n.Applies.CaptureState, FindTruncateIndex: n.reporter.findTruncateIndex,
-		Layout: &n.options.Disk.Pipeline.Applier.Layout,
+		Work: &n.applied.Work, Layout: &n.options.Disk.Pipeline.Applier.Layout,
 	}
 	n.Sender = checkpoint.Sender{
 		Instance: n.Instance, Network: n.network, CongestionWindow: congestionWindow, Capture: n.Applies.CaptureState,
@@ -200,7 +200,7 @@ func (n *Node) flush() {
 	}
 	// UnappliedBytes omits the entries that are being written.
 	if len(n.Deferred.Messages) > 0 && !n.isApplyBehind() && !n.appender.IsWriting {
-		for _, message := range n.Deferred.TakeMessages(max(n.Config.GetMaxUnappliedBytes()-n.Log.UnappliedBytes, base.MaxEntryBytes)) {
+		for _, message := range n.Deferred.TakeMessages(max(n.getFreeApplyBytes(), n.Applies.ScaleToLogBytes(base.MaxEntryBytes))) {
 			n.stepPeerMessage(message) // To Raft, the network has delayed it.
 		}
 	}

@@ -197,6 +197,9 @@ func (p *proposer) proposeGroup(group []proposal.Batch) error {
 	}
 	now := p.readLogClock()
 	header := statemachine.EncodeEntry(now-p.stampTime, nil)
+	if lastIndex, applied := p.unapplied.GetLastIndex(), &p.applied.Snapshot; applied.Level >= statemachine.LevelIntegrity && lastIndex > applied.Index {
+		header = statemachine.AppendBacklog(header, lastIndex-applied.Index)
+	}
 	reportsPause := p.omittedTime >= minReportedPause
 	if reportsPause {
 		header = statemachine.AppendPause(header, p.omittedTime)

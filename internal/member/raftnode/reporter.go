@@ -144,15 +144,15 @@ func (r *reporter) isPeerCheckpointing() bool {
 // findTruncateIndex returns the index up to which a new checkpoint lets the log be dropped.
 //
 // The log after both the previous checkpoint and boundIndex stays. So does the log after a peer's appliedIndex, while it is
-// smaller than the checkpoint that the peer would otherwise get; before boundIndex, only if the peer has reported within
+// cheaper than the checkpoint that the peer would otherwise get; before boundIndex, only if the peer has reported within
 // RetryTicks. Every member keeps it, since any may become the leader.
 func (r *reporter) findTruncateIndex(checkpointIndex uint64) (_ uint64, isDurable bool) {
 	if r.node.BasicStatus().Applied < checkpointIndex {
 		return 0, false
 	}
-	boundIndex := r.Store.FindTailStart(keptLogFactor * r.Config.CheckpointLogBytes)
+	boundIndex := r.findTailStart(keptLogFactor * r.Config.CheckpointLogBytes)
 	truncateIndex := max(r.Store.Checkpoint().Metadata.GetIndex(), boundIndex)
-	cheaperIndex := r.Store.FindTailStart(r.Store.CheckpointBytes())
+	cheaperIndex := r.findTailStart(r.Store.CheckpointBytes())
 	for _, peer := range r.network.Peers {
 		receiver := r.peers.Get(peer)
 		isLive := r.TickCount-receiver.reportTick <= base.RetryTicks
@@ -164,6 +164,12 @@ func (r *reporter) findTruncateIndex(checkpointIndex uint64) (_ uint64, isDurabl
 		}
 	}
 	return truncateIndex, true
+}
+
+// findTailStart returns an index after which the log has tailBytes, in size or in work.
+func (r *reporter) findTailStart(tailBytes int64) uint64 {
+	// The size is measured in whole log files, so a small store keeps about one for its peers. It keeps as much work.
+	return max(r.Store.FindTailStart(tailBytes), r.applied.Work.FindTailStart(max(tailBytes, r.Config.CheckpointLogBytes)))
 }
 
 // reportTransfer gives Raft the outcome of sending the checkpoint at index.

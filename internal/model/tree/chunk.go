@@ -17,6 +17,15 @@ const chunksPerTask = 16
 // computeChunkBytes returns the size of the data in one chunk of a value.
 func computeChunkBytes(valueSize, index int) int { return min(ChunkBytes, valueSize-index*ChunkBytes) }
 
+// ComputeRewrittenBytes returns the size of the last chunk and the manifest, which an append to a value of valueSize replaces.
+// It is zero for an inline value, whose leaf any write replaces.
+func ComputeRewrittenBytes(valueSize int) int {
+	if valueSize <= kv.MaxInlineBytes {
+		return 0
+	}
+	return valueSize%ChunkBytes + valuehash.ComputeManifestBytes(valueSize)
+}
+
 func (e encoding) chunkData() []byte { return e[headerBytes:] }
 
 // pendingValue is a buffered value that is encoded only when its batch is applied. So any number of

@@ -18,6 +18,8 @@ const (
 	// The bounds on the size of a block of an Editor's arena.
 	minBlockBytes = 1 << 10
 	maxBlockBytes = 2 << 20
+	// MaxBufferedBytes bounds the keys and values that an Editor holds, and the chunks that they will replace. It applies them before a further write.
+	MaxBufferedBytes = 2 * kv.MaxCommitBytes
 )
 
 // Editor buffers writes over a tree, so that each changed node is built and
@@ -40,6 +42,8 @@ type Editor struct {
 	replaced     Replacement // by flushes since the last Seal
 	chunkHashes  ChunkHashes
 	scans        scanState
+	// bufferedBytes counts against MaxBufferedBytes.
+	bufferedBytes int
 
 	// From Seal until waitForBase, base is zero, buildBase returns it, and sealedBound bounds its Size.
 	buildBase   func() Tree
@@ -115,6 +119,7 @@ func isCanceled(deletedPrefixes *kv.PrefixSet, key string, writeIndex int) bool 
 
 // Put sets key's value.
 func (e *Editor) Put(key string, value []byte, version uint64) {
+	e.flushIfFull()
 	if len(value) > kv.MaxInlineBytes {
 		e.addPending(key, &pendingValue{version: version, tail: slices.Clip(value), chunkHashes: e.chunkHashes.findHashes(value)})
 		return
@@ -125,11 +130,13 @@ func (e *Editor) Put(key string, value []byte, version uint64) {
 // Append appends suffix to key's value. An absent key counts as empty. Only a
 // batch's first append to a key takes time beyond that for suffix.
 func (e *Editor) Append(key string, suffix []byte, version uint64) {
+	e.flushIfFull()
 	if last := e.findWrite(key); last != nil && last.pending != nil {
 		e.chargeAppend(key, last.pending.keptBytes+len(last.pending.tail), len(suffix))
 		last.pending.version, last.pending.tail = version, append(last.pending.tail, suffix...)
 	} else if item := e.Item(key); item.IsChunked() {
 		e.chargeAppend(key, int(item.Size), len(suffix))
+		e.bufferedBytes += ComputeRewrittenBytes(int(item.Size))
 		e.addWrite(key, kv.Item{}, &pendingValue{version: version, keptBytes: int(item.Size), tail: slices.Clone(suffix)})
 	} else {
 		e.addPending(key, &pendingValue{version: version, tail: append(item.Data, suffix...)})
@@ -139,15 +146,26 @@ func (e *Editor) Append(key string, suffix []byte, version uint64) {
 func (e *Editor) chargeAppend(key string, oldBytes, suffixBytes int) {
 	before, after := ComputeFootprint(len(key), oldBytes), ComputeFootprint(len(key), oldBytes+suffixBytes)
 	e.added = e.added.add(Size{uint64(suffixBytes), after - min(before, after)})
+	e.bufferedBytes += suffixBytes
 }
 
 func (e *Editor) addPending(key string, value *pendingValue) {
 	e.addWrite(key, kv.Item{}, value)
 	e.added = e.added.add(computeEntrySize(len(key), len(value.tail)))
+	e.bufferedBytes += len(value.tail)
 }
 
 // Delete removes key, if it is present.
-func (e *Editor) Delete(key string) { e.addWrite(key, kv.Item{}, nil) }
+func (e *Editor) Delete(key string) {
+	e.flushIfFull()
+	e.addWrite(key, kv.Item{}, nil)
+}
+
+func (e *Editor) flushIfFull() {
+	if e.bufferedBytes >= MaxBufferedBytes {
+		e.flush()
+	}
+}
 
 // addWrite buffers a put of item or of pending, or a deletion if both are zero.
 func (e *Editor) addWrite(key string, item kv.Item, pending *pendingValue) {
@@ -162,7 +180,7 @@ func (e *Editor) addWrite(key string, item kv.Item, pending *pendingValue) {
 		next.payload = slices.Clip(e.arena[keyEnd:])
 		e.added = e.added.add(computeEntrySize(len(key), int(item.Size)))
 	}
-	e.writes = append(e.writes, next)
+	e.writes, e.bufferedBytes = append(e.writes, next), e.bufferedBytes+len(e.arena)-keyStart
 }
 
 // DeletePrefix removes every key that starts with prefix, in time that does not depend on their number.
@@ -215,7 +233,7 @@ func (e *Editor) Seal(done func(tree Tree, replaced Replacement)) (build func() 
 		e.spareWrites = nil
 	}
 	e.deletedPrefixes, e.lastWrites, e.indexedCount, e.added, e.replaced = kv.PrefixSet{}, nil, 0, Size{}, Replacement{}
-	e.scans = scanState{}
+	e.scans, e.bufferedBytes = scanState{}, 0
 	return e.buildBase
 }
 

@@ -184,6 +184,12 @@ func ScanCommit(body []byte) (user uint32, firstKey []byte) {
 	return head.User, firstKey
 }
 
+// VisitOperations passes each operation of an encoded CommitBody to visit, in constant memory, and returns the number of its conditions.
+func VisitOperations(body []byte, visit func(kv.Operation)) (conditionCount int) {
+	_, _ = visitCommit(body, func(kv.Condition) { conditionCount++ }, func(operation kv.Operation, _ int) { visit(operation) })
+	return conditionCount
+}
+
 // VisitValues passes the value of each operation of an encoded CommitBody to visit, and returns the number of conditions and operations.
 // Each value is empty or a part of body, even if that is malformed.
 func VisitValues(body []byte, visit func(value []byte)) (elementCount int) {

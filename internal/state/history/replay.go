@@ -14,8 +14,6 @@ const (
 	// A replay builds a tree, and pins it transiently, once its commits since the last one have cost maxSegmentBytes.
 	// That bounds its buffered writes, and what a later replay repeats.
 	maxSegmentBytes = 1 << 20
-	// writeOverheadBytes estimates the memory of a buffered write besides its key and value.
-	writeOverheadBytes = 128
 )
 
 // ErrNeedsReplay is the error of History.WithoutReplay for a version whose tree is not computed.
@@ -73,16 +71,16 @@ func (p *pin) replaySegment(commits *CommitList, lastVersion uint64) {
 		if version > lastVersion {
 			break
 		}
-		if addedBytes+bufferBytes >= maxSegmentBytes {
+		if bufferBytes >= maxSegmentBytes {
 			reachedVersion = version - 1
 			break
 		}
 		if err := codec.Parse(encoded, &body); err != nil {
 			panic("statemachine: the data of an applied entry changed in memory")
 		}
-		transferredBytes := set.ReplayOperations(editor, body.Txn.Operations, version)
-		addedBytes += uint64(len(encoded) + transferredBytes) // Copies are not in the body.
-		bufferBytes += uint64(len(set.Writes)) * writeOverheadBytes
+		cost := set.ReplayOperations(editor, body.Txn.Operations, version)
+		addedBytes += uint64(len(encoded) + cost.CopiedBytes)
+		bufferBytes += uint64(len(encoded) + cost.EstimateRetainedBytes())
 	}
 	computed, replacedBytes := editor.Finish()
 	// Deleted data is replaced, but is no part of the computed tree.

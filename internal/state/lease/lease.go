@@ -31,6 +31,21 @@ func (t *Table) Renew(context replicated.Context, user uint32, id kv.LeaseID) ti
 // ExtendAll renews every lease at the log time now, in constant time.
 func (t *Table) ExtendAll(now time.Duration) { t.extendedAt = now }
 
+// HasMoreKeys reports whether the lease has more than keyCount keys.
+func (t *Table) HasMoreKeys(id kv.LeaseID, keyCount int) bool {
+	for start := ""; keyCount >= 0; {
+		switch leased, isFound := t.findLeasedKey(id, start); {
+		case !isFound:
+			return false
+		case t.isAttached(leased):
+			start, keyCount = leased.key+"\x00", keyCount-1
+		default:
+			t.removeLeasedKey(leased)
+		}
+	}
+	return true
+}
+
 // Revoke removes a lease if it exists, and returns its keys, which the caller must delete.
 func (t *Table) Revoke(id kv.LeaseID) []string {
 	keys := t.removeLease(id, nil)

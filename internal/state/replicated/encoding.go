@@ -25,6 +25,7 @@ const (
 	RecordCallerChunk
 	RecordJobs
 	RecordDirectories
+	RecordBacklog
 )
 
 // EmitFunc adds a record of kind to a checkpoint.

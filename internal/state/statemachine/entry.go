@@ -28,6 +28,7 @@ const (
 	commandStart
 	commandMemoryLimit
 	commandExpiry
+	commandBacklog
 )
 
 type command struct {

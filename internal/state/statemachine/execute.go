@@ -20,8 +20,19 @@ func (m *Machine) executeTxn(user uint32, request *kv.Txn, body []byte) wire.Com
 	if err := m.authorizeTxn(user, request); err != nil {
 		return m.buildRefusal(err)
 	}
-	m.keys.StartCommit(m.logTime)
-	defer m.keys.EndCommit(m.logTime)
+	// The leader paces large commits as it stages them, and merged ones as it admits them.
+	isPaced := len(body) > wire.MaxSmallCommitBytes || request == &m.part.Txn
+	if err := m.keys.StartCommit(m.getContext(), user, request, isPaced); err != nil {
+		m.keys.EndCommit(m.getContext(), false)
+		return m.buildRefusal(err)
+	}
+	reply := m.executeWithinBudget(user, request, body)
+	m.addCost(m.keys.EndCommit(m.getContext(), reply.Result == kv.CodeOK))
+	return reply
+}
+
+// executeWithinBudget is the part of executeTxn that has a cost.
+func (m *Machine) executeWithinBudget(user uint32, request *kv.Txn, body []byte) wire.CommitReply {
 	for index := range request.Conditions {
 		if isTrue, err := m.keys.EvaluateCondition(&request.Conditions[index], m.level); err != nil {
 			return m.buildRefusal(err)
@@ -34,7 +45,7 @@ func (m *Machine) executeTxn(user uint32, request *kv.Txn, body []byte) wire.Com
 	}
 	set := m.keys.EvaluateOperations(request.Operations, m.version+1)
 	if set.HasTransfers() && set.Err == nil {
-		set.Err = m.leases.InheritLifetimes(m.getContext(), user, set.Writes)
+		set.Err = cmp.Or(m.leases.InheritLifetimes(m.getContext(), user, set.Writes), set.ChargeTransferredLifetimes())
 	}
 	if err := cmp.Or(m.leases.CheckWrites(m.getContext(), user, set.Writes), set.Err); err != nil {
 		return m.buildRefusal(err)
@@ -42,6 +53,7 @@ func (m *Machine) executeTxn(user uint32, request *kv.Txn, body []byte) wire.Com
 	if err := m.keys.ChargeQuotas(m.level, request.ChecksQuotasStepwise); err != nil {
 		return m.buildRefusal(err)
 	}
+	m.makeRoomInEntry(set.GetCost())
 	m.commitWrites(set.Writes, body)
 	m.leases.ApplyWrites(m.getContext(), user, set.Writes)
 	for index := range set.Writes {

@@ -6,6 +6,7 @@ import (
 
 	"holloway.example/rootcast/internal/state/lease"
 	"holloway.example/rootcast/internal/state/replicated"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 // Ending a lease with a key takes about 15 µs, so a million take many seconds. From LevelCapacity on, an entry
@@ -31,6 +32,7 @@ func (m *Machine) applyExpiry(body []byte) {
 
 // applyEntry advances log time by elapsed, ends what is then due, and applies the commands of batch.
 func (m *Machine) applyEntry(elapsed time.Duration, batch []byte) {
+	m.startEntry(batch)
 	previousTime := m.logTime
 	m.logTime += elapsed
 	m.pending.Barriers = m.barriers.ExpireRounds(m.getContext(), m.pending.Barriers, m.abandonGatheredValues)
@@ -50,7 +52,11 @@ func (m *Machine) applyEntry(elapsed time.Duration, batch []byte) {
 	if leaseBytes := m.leases.MeasureBytes(); isPaced && m.err == nil && leaseBytes > previousBytes {
 		credit := int(2 * (leaseBytes - previousBytes) / lease.AttachmentOverheadBytes)
 		for ; credit > 0 && m.leases.HasDueDeadline(m.logTime); credit -= lease.MaxExpiryCount {
+			previousCount := m.pending.ExpiredCount
 			m.expireLeases(min(credit, lease.MaxExpiryCount))
+			if m.level >= LevelIntegrity { // The last lease of a step may have many more keys.
+				credit -= max(m.pending.ExpiredCount-previousCount-lease.MaxExpiryCount, 0)
+			}
 		}
 	}
 }
@@ -59,9 +65,11 @@ func (m *Machine) applyEntry(elapsed time.Duration, batch []byte) {
 func (m *Machine) expireLeases(maxCount int) {
 	endedCount := m.leases.Expire(m.logTime, maxCount, m.extendGatheredValue, func(keys []string) {
 		m.pending.ExpiredCount += len(keys)
+		m.addCost(txn.ComputeExpiryCost(keys))
 		m.commitDeletions(keys)
 	})
 	m.pending.ExpiredCount += endedCount
+	m.addCost(txn.Cost{KeyCount: endedCount})
 }
 
 // addDeadline lowers the update's NextDeadline to deadline, a log time, if hasDeadline.

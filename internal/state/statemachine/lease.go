@@ -5,6 +5,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 // RenewalEvent is the result of the renewal with Tag.
@@ -34,12 +35,25 @@ func (m *Machine) applyRenewal(tag uint64, body []byte) {
 // executeLeaseOperation commits a valid grant or revocation.
 func (m *Machine) executeLeaseOperation(user uint32, operation *kv.Operation) wire.CommitReply {
 	if operation.Kind == kv.OperationRevokeLease {
-		m.commitDeletions(m.leases.Revoke(operation.Lease))
-	} else if err := m.leases.Grant(m.getContext(), user, kv.LeaseID(m.version+1), operation.TTL); err != nil {
-		return m.buildRefusal(err)
-	} else {
-		m.version++
+		return m.revokeLease(operation.Lease)
 	}
+	if err := m.leases.Grant(m.getContext(), user, kv.LeaseID(m.version+1), operation.TTL); err != nil {
+		return m.buildRefusal(err)
+	}
+	m.version++
+	return wire.CommitReply{Version: m.version}
+}
+
+// maxFreeRevokedKeys is the most keys of a lease that is revoked in spite of a backlog.
+const maxFreeRevokedKeys = 2
+
+func (m *Machine) revokeLease(id kv.LeaseID) wire.CommitReply {
+	if m.keys.IsBacklogged() && m.leases.HasMoreKeys(id, maxFreeRevokedKeys) {
+		return m.buildRefusal(txn.ErrBacklogged)
+	}
+	keys := m.leases.Revoke(id)
+	m.keys.AddCost(txn.ComputeExpiryCost(keys)) // The lease quota bounds the memory of the keys.
+	m.commitDeletions(keys)
 	return wire.CommitReply{Version: m.version}
 }
 

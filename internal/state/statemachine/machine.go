@@ -43,6 +43,10 @@ const batchPrefetchBytes = 2 << 10
 // One goroutine at a time owns it. State and DescribeBarrier are safe from any
 // goroutine, because they read only the immutable published State.
 type Machine struct {
+	// OnRelease, if set, runs within Apply when an entry does not fit in memory beside the published tree. It must drop every
+	// reference to a published tree. Until the next Publish, which is a reset, State has the index 0 and an empty tree.
+	OnRelease func()
+
 	store    kv.StoreID
 	limits   Limits
 	index    uint64
@@ -56,6 +60,9 @@ type Machine struct {
 	staged stagedBatch
 	// entry is the data of the entry that is being applied.
 	entry []byte
+	// entryCost is its cost so far, of which releasedBytes are no longer retained.
+	entryCost     txn.Cost
+	releasedBytes int
 
 	level        FeatureLevel
 	levelIndex   uint64
@@ -105,7 +112,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	if m.err != nil {
 		return
 	}
-	m.index = index
+	m.index, m.entryCost, m.releasedBytes = index, txn.Cost{}, 0
 	if len(data) == 0 {
 		m.leases.ExtendAll(m.logTime)
 		m.staged = stagedBatch{}

@@ -49,7 +49,8 @@ type Packer struct {
 // PackEntry returns a new packed form of data, or nil if data has a large command or would not shrink.
 func (p *Packer) PackEntry(data []byte) []byte {
 	_, batch, ok := splitEntry(data)
-	if first, _, _ := splitCommand(batch); !ok || len(data) > maxPackedEntryBytes || len(first.body) > wire.MaxSmallCommitBytes {
+	_, commands := splitBacklog(batch)
+	if first, _, _ := splitCommand(commands); !ok || len(data) > maxPackedEntryBytes || len(first.body) > wire.MaxSmallCommitBytes {
 		return nil
 	}
 	*p = Packer{data: data, packed: binary.AppendUvarint(p.packed[:0], uint64(len(data)))}

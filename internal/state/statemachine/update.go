@@ -8,6 +8,7 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/state/barrier"
 	"holloway.example/rootcast/internal/state/history"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 // Digest summarizes all replicated state. It detects divergence and corruption, not forgery.
@@ -49,8 +50,10 @@ type Update struct {
 	HasDeadline  bool
 	// ExpiredCount counts the deadlines that passed and the keys that they deleted since PreviousVersion.
 	ExpiredCount int
-	// IsReset marks the first update of a new or imported machine, of a new store ID, or
-	// of a store's first version. Events and keys before it may have been skipped.
+	// Cost is that of the commands since the previous update.
+	Cost txn.Cost
+	// IsReset marks the first update of a new or imported machine, of a new store ID, of a store's first version, or
+	// after Machine.OnRelease. Events and keys before it may have been skipped.
 	IsReset bool
 
 	writes history.CommitList
@@ -78,6 +81,3 @@ type CommitEvent struct {
 
 // BarrierEvent is the result of an arrival, or the end of a round.
 type BarrierEvent = barrier.Event
-
-// CountPendingWrites returns the number of keys and prefixes that were written since the last Publish, with repetitions.
-func (m *Machine) CountPendingWrites() int { return len(m.pending.Keys) + len(m.pending.Prefixes) }

@@ -4,74 +4,175 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // A few bytes of a commit can name 100,000 keys, and all other commits wait while it executes. So the commits
-// whose range work exceeds freeRangeWork together get a fixed share of log time, and are refused as overloaded beyond it.
+// whose range cost exceeds freeRangeCost together get a fixed share of log time, and are refused as overloaded beyond it.
 const (
-	// The estimated times to execute and publish one unit of work.
-	timePerScannedKey = 50 * time.Nanosecond
-	timePerWrittenKey = 3 * time.Microsecond
-	timePerByte       = 2 * time.Nanosecond
 	// rangeWorkShare is the inverse of that share.
 	rangeWorkShare = 4
 	// maxRangeBurst is the work that may start at once.
 	maxRangeBurst = 25 * time.Millisecond
 )
 
-// rangeWork counts what moves, copies, range deletions and prefix conditions do. It does not depend on batching.
-type rangeWork struct{ scannedCount, keyCount, byteCount int }
-
 var (
-	maxRangeWork = rangeWork{kv.MaxScannedKeys, kv.MaxCommitOperations, kv.MaxCommitBytes}
-	// freeRangeWork costs less than the puts of a commit that is too small to be staged.
-	freeRangeWork = rangeWork{4096, 128, 128 << 10}
+	maxRangeCost = Cost{ScannedCount: kv.MaxScannedKeys, KeyCount: kv.MaxCommitOperations, CopiedBytes: kv.MaxCommitBytes}
+	// freeRangeCost is less than that of the puts of a commit that is too small to be staged.
+	freeRangeCost = Cost{ScannedCount: 4096, KeyCount: 128, CopiedBytes: 128 << 10}
 )
 
-func (w rangeWork) fitsWithin(limit rangeWork) bool {
-	return w.scannedCount <= limit.scannedCount && w.keyCount <= limit.keyCount && w.byteCount <= limit.byteCount
-}
+// The previous tree stays in memory until an entry is published, beside all that the entry rewrites. The memory quota leaves at least a third
+// of itself free for that. So from replicated.LevelIntegrity on, one commit's appends rewrite at most GetMaxRewrittenBytes, and once the
+// commits of an entry have copied half as much, the others may copy only freeCopiedBytes each.
+const (
+	rewriteQuotaDivisor                 = 4
+	leastRewriteLimit, mostRewriteLimit = kv.MaxCommitBytes, 384 << 20
+	freeCopiedBytes                     = 2 << 10
+)
 
-// rangeBudget bounds the rangeWork of one commit. The zero value has all of maxRangeWork left.
-type rangeBudget struct {
-	used        rangeWork
-	isThrottled bool
-}
+var (
+	// ErrBacklogged refuses a commit by the rule in backlog.go.
+	ErrBacklogged = kv.Errorf(kv.CodeOverloaded, "the members have too much unapplied work for a commit of this cost")
+	errEntryFull  = kv.Errorf(kv.CodeOverloaded, "concurrent commits copy or rewrite too many bytes")
+)
 
-func (b *rangeBudget) getLimit() rangeWork {
-	if b.isThrottled {
-		return freeRangeWork
+// GetMaxRewrittenBytes returns the limit on the chunks that the appends of one commit rewrite.
+func (k *Keyspace) GetMaxRewrittenBytes() int {
+	if !k.MemoryLimit.IsSet() {
+		return mostRewriteLimit
 	}
-	return maxRangeWork
+	return int(min(max(k.MemoryLimit.QuotaBytes/rewriteQuotaDivisor, leastRewriteLimit), mostRewriteLimit))
 }
 
-// addWork returns the commit's refusal if the budget is then exceeded.
-func (b *rangeBudget) addWork(work rangeWork) error {
-	b.used = rangeWork{b.used.scannedCount + work.scannedCount, b.used.keyCount + work.keyCount, b.used.byteCount + work.byteCount}
-	switch limit := b.getLimit(); {
-	case b.used.fitsWithin(limit):
+// commitBudget counts and bounds the Cost of one commit. The zero value has only the limit maxRangeCost.
+type commitBudget struct {
+	// total includes the other costs.
+	total Cost
+	// rangeCost is that of moves, copies, range deletions and prefix conditions, by the rules of replicated.LevelCapacity.
+	rangeCost Cost
+	// pacedTime is the part of total for which the leader has made the commit wait.
+	pacedTime time.Duration
+	// maxRewrittenBytes, unless it is zero, bounds rewrittenBytes.
+	rewrittenBytes, maxRewrittenBytes int
+	// entryFirstVersion, unless it is zero, is the first version of the commit's entry. One build rewrites a chunk once for all appends since.
+	entryFirstVersion uint64
+	user              uint32
+	// isThrottled limits rangeCost to freeRangeCost, isBacklogged the unpaced time to freeTime, and isEntryFull the copies to freeCopiedBytes.
+	isThrottled, isBacklogged, isEntryFull bool
+}
+
+func (b *commitBudget) getUnpacedTime() time.Duration { return b.total.EstimateTime() - b.pacedTime }
+
+// getMaxListedCount returns a number of keys that exceeds the budget of a move or a copy.
+func (b *commitBudget) getMaxListedCount() int {
+	if b.isBacklogged {
+		return int(freeTime/timePerKey) + 1
+	}
+	return b.getRangeLimit().KeyCount - b.rangeCost.KeyCount + 1
+}
+
+func (b *commitBudget) getRangeLimit() Cost {
+	if b.isThrottled {
+		return freeRangeCost
+	}
+	return maxRangeCost
+}
+
+// addCost returns the commit's refusal if the budget is then exceeded. The caller must then not copy cost.CopiedBytes.
+func (b *commitBudget) addCost(cost Cost) (err error) {
+	b.total = b.total.Add(cost)
+	switch {
+	case b.isBacklogged && b.getUnpacedTime() > freeTime:
+		err = ErrBacklogged
+	case b.isEntryFull && b.total.CopiedBytes > freeCopiedBytes:
+		err = errEntryFull
+	default:
 		return nil
+	}
+	b.total.CopiedBytes -= cost.CopiedBytes
+	return err
+}
+
+// addRangeCost is addCost for the work that has the limits of a range operation.
+func (b *commitBudget) addRangeCost(cost Cost) error {
+	b.rangeCost = b.rangeCost.Add(cost)
+	switch err, limit := b.addCost(cost), b.getRangeLimit(); {
+	case b.rangeCost.fitsWithin(limit):
+		return err
 	case b.isThrottled:
 		return kv.Errorf(kv.CodeOverloaded, "large moves and scans have used their share of time")
-	case b.used.scannedCount > limit.scannedCount:
-		return kv.Errorf(kv.CodeTooLarge, "the commit visits more than the limit of %d keys", limit.scannedCount)
-	case b.used.keyCount > limit.keyCount:
-		return kv.Errorf(kv.CodeTooLarge, "the commit moves or copies more than the limit of %d keys", limit.keyCount)
+	case b.rangeCost.ScannedCount > limit.ScannedCount:
+		return kv.Errorf(kv.CodeTooLarge, "the commit visits more than the limit of %d keys", limit.ScannedCount)
+	case b.rangeCost.KeyCount > limit.KeyCount:
+		return kv.Errorf(kv.CodeTooLarge, "the commit moves or copies more than the limit of %d keys", limit.KeyCount)
 	default:
-		return kv.Errorf(kv.CodeTooLarge, "the commit moves or copies more than the limit of %d bytes", limit.byteCount)
+		return kv.Errorf(kv.CodeTooLarge, "the commit moves or copies more than the limit of %d bytes", limit.CopiedBytes)
 	}
 }
 
-// StartCommit sets the range budget of a commit at logTime.
-func (k *Keyspace) StartCommit(logTime time.Duration) {
-	k.writeSet.budget = rangeBudget{isThrottled: k.directories.rangeWorkEnd > logTime+rangeWorkShare*maxRangeBurst}
+// addRewrite is addCost for the nodes of a value that an append replaces.
+func (b *commitBudget) addRewrite(byteCount int) error {
+	if b.maxRewrittenBytes != 0 && b.rewrittenBytes+byteCount > b.maxRewrittenBytes {
+		return kv.Errorf(kv.CodeTooLarge, "the commit's appends rewrite more than the limit of %d bytes of their values: split the commit", b.maxRewrittenBytes)
+	}
+	err := b.addCost(Cost{CopiedBytes: byteCount})
+	if err == nil {
+		b.rewrittenBytes += byteCount
+	}
+	return err
 }
 
-// EndCommit charges the range work of each started commit, since a refused one has done its work too.
-func (k *Keyspace) EndCommit(logTime time.Duration) {
-	if budget := &k.writeSet.budget; !budget.isThrottled && !budget.used.fitsWithin(freeRangeWork) {
-		used := budget.used
-		work := time.Duration(used.scannedCount)*timePerScannedKey + time.Duration(used.keyCount)*timePerWrittenKey + time.Duration(used.byteCount)*timePerByte
-		k.directories.rangeWorkEnd = max(k.directories.rangeWorkEnd, logTime) + rangeWorkShare*work
+// entryState describes the log entry that is being applied.
+type entryState struct {
+	index, firstVersion uint64
+	copiedBytes         int
+}
+
+// StartEntry precedes the commits of the entry at index, which follows version. Its leader had published all entries up to publishedIndex.
+func (k *Keyspace) StartEntry(index, version, publishedIndex uint64) {
+	k.entry = entryState{index: index, firstVersion: version + 1}
+	k.backlog.dropCharges(publishedIndex)
+}
+
+// StartCommit sets the budget of a valid request by user, and returns its refusal if its size alone exceeds that.
+// isPaced means that the leader admits such a commit only at the rate at which the members apply its conditions and operations.
+// EndCommit must follow in either case.
+func (k *Keyspace) StartCommit(context replicated.Context, user uint32, request *kv.Txn, isPaced bool) error {
+	budget, requestCost := &k.writeSet.budget, computeRequestCost(len(request.Conditions), request.Operations)
+	*budget = commitBudget{
+		isThrottled: k.directories.rangeWorkEnd > context.LogTime+rangeWorkShare*maxRangeBurst, entryFirstVersion: k.entry.firstVersion, user: user,
 	}
+	if isPaced {
+		budget.pacedTime = requestCost.EstimateTime()
+	}
+	if context.Level >= replicated.LevelIntegrity {
+		budget.maxRewrittenBytes = k.GetMaxRewrittenBytes()
+		budget.isBacklogged, budget.isEntryFull = k.backlog.isFull(user), k.entry.copiedBytes >= budget.maxRewrittenBytes/2
+	}
+	return budget.addCost(requestCost)
+}
+
+// AddCost adds work that the started commit has done, whatever its budget.
+func (k *Keyspace) AddCost(cost Cost) { k.writeSet.budget.total = k.writeSet.budget.total.Add(cost) }
+
+// IsBacklogged reports whether the started commit may only have the cost of a few keys.
+func (k *Keyspace) IsBacklogged() bool { return k.writeSet.budget.isBacklogged }
+
+// EndCommit charges and returns the cost of each started commit, since a refused one has done its work too.
+func (k *Keyspace) EndCommit(context replicated.Context, isApplied bool) Cost {
+	budget := &k.writeSet.budget
+	if !budget.isThrottled && !budget.rangeCost.fitsWithin(freeRangeCost) {
+		k.directories.rangeWorkEnd = max(k.directories.rangeWorkEnd, context.LogTime) + rangeWorkShare*budget.rangeCost.EstimateTime()
+	}
+	if !isApplied {
+		// Evaluation only adds up the sizes of the chunks.
+		budget.total.CopiedBytes -= budget.rewrittenBytes
+	} else {
+		k.entry.copiedBytes += budget.total.CopiedBytes
+	}
+	if unpacedTime := budget.getUnpacedTime(); context.Level >= replicated.LevelIntegrity && !budget.isBacklogged && unpacedTime > freeTime {
+		k.backlog.addCharge(backlogCharge{k.entry.index, budget.user, unpacedTime})
+	}
+	return budget.total
 }

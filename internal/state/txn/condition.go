@@ -43,7 +43,7 @@ func (k *Keyspace) isPrefixUnchanged(condition *kv.Condition) (isUnchanged bool,
 	}
 	isUnchanged = true
 	k.editor.Scan(condition.Key, computePrefixEnd(condition.Key), func(_ string, item kv.Item) bool {
-		isUnchanged, err = item.Version <= condition.Version, k.writeSet.budget.addWork(rangeWork{scannedCount: 1})
+		isUnchanged, err = item.Version <= condition.Version, k.writeSet.budget.addRangeCost(Cost{ScannedCount: 1})
 		return isUnchanged && err == nil
 	})
 	return isUnchanged, err

@@ -47,14 +47,14 @@ func (s *WriteSet) evaluateOperations(editor *tree.Editor, operations []kv.Opera
 	}
 }
 
-// ReplayOperations repeats on editor the operations of the commit that succeeded at version. It returns the size of what they moved or copied.
-func (s *WriteSet) ReplayOperations(editor *tree.Editor, operations []kv.Operation, version uint64) (transferredBytes int) {
-	s.budget = rangeBudget{}
+// ReplayOperations repeats on editor the operations of the commit that succeeded at version, and returns their cost.
+func (s *WriteSet) ReplayOperations(editor *tree.Editor, operations []kv.Operation, version uint64) Cost {
+	s.budget = commitBudget{total: computeRequestCost(0, operations)}
 	s.evaluateOperations(editor, operations, version)
 	for index := range s.Writes {
 		s.Writes[index].applyTo(editor, version)
 	}
-	return s.budget.used.byteCount
+	return s.budget.total
 }
 
 func convertPut(put *kv.Operation) Write {
@@ -99,6 +99,9 @@ func (s *WriteSet) evaluateAppend(operation *kv.Operation) {
 	}
 	if s.Err == nil {
 		s.Err = kv.CheckLimit("value size in bytes after the append", before.size+len(operation.Value), kv.MaxValueBytes)
+	}
+	if s.Err == nil && before.position == 0 && (s.budget.entryFirstVersion == 0 || before.version < s.budget.entryFirstVersion) {
+		s.Err = s.budget.addRewrite(tree.ComputeRewrittenBytes(before.size))
 	}
 	basePosition := int32(before.position)
 	if !before.exists {

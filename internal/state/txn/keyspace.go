@@ -22,6 +22,8 @@ type Keyspace struct {
 	ledger      quotaLedger
 	deletions   deletionTable
 	directories directoryTable
+	backlog     backlogTable
+	entry       entryState
 	writeSet    WriteSet // reused for each commit
 }
 

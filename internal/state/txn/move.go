@@ -21,6 +21,8 @@ type rangeState struct {
 	indexedCount int
 	// scanStarts maps the start of a listing to a key up to which writes have affected all of the editor's keys.
 	scanStarts map[string]string
+	// appendedValues has the whole values that readValue has assembled, by the position of their last append.
+	appendedValues map[int][]byte
 	// freeNameWords is the room for names in the results.
 	freeNameWords int
 }
@@ -34,9 +36,9 @@ type listedKey struct {
 // evaluateTransfer adds the writes of a move or a copy. The put of a moved key directly follows its deletion.
 func (s *WriteSet) evaluateTransfer(operation *kv.Operation) {
 	source, destination := operation.Key, string(operation.Value)
-	limit := int(min(operation.Delta, int64(s.budget.getLimit().keyCount-s.budget.used.keyCount+1)))
+	limit := int(min(operation.Delta, int64(s.budget.getMaxListedCount())))
 	keys := s.listKeys(source, computePrefixEnd(source), limit)
-	s.addWork(rangeWork{keyCount: len(keys)})
+	s.addRangeCost(Cost{KeyCount: len(keys)})
 	names := make([]string, len(keys))
 	if len(keys) > maxReusedKeyCount && s.Err == nil {
 		// measureNextWrite sizes its map by expectedCount.
@@ -59,8 +61,13 @@ func (s *WriteSet) transferKey(operation *kv.Operation, sourceKey string, source
 	if replaced.exists && !operation.Kind.IsOverwriting() {
 		return kv.Errorf(kv.CodeKeyExists, "destination key %.256q exists, and the operation does not overwrite", destinationKey)
 	}
-	if err := s.budget.addWork(rangeWork{byteCount: len(destinationKey) + source.size}); err != nil {
+	if err := s.budget.addRangeCost(Cost{CopiedBytes: len(destinationKey) + source.size}); err != nil {
 		return err
+	}
+	if operation.Kind.IsMove() {
+		if err := s.budget.addCost(Cost{KeyCount: 1, CopiedBytes: len(sourceKey)}); err != nil {
+			return err
+		}
 	}
 	put := Write{Kind: WritePut, Key: destinationKey, value: s.readValue(sourceKey, source), Lease: operation.Lease, TTL: operation.TTL}
 	if operation.Kind.IsMove() {
@@ -80,10 +87,12 @@ func (s *WriteSet) readValue(key string, state keyState) []byte {
 	}
 	var parts [][]byte
 	position := state.position
-	for ; position > 0 && s.Writes[position-1].Kind == WriteAppend; position = int(s.Writes[position-1].basePosition) {
-		parts = append(parts, s.Writes[position-1].value)
+	for position > 0 && s.Writes[position-1].Kind == WriteAppend && s.ranges.appendedValues[position] == nil {
+		parts, position = append(parts, s.Writes[position-1].value), int(s.Writes[position-1].basePosition)
 	}
-	if position > 0 {
+	if assembled := s.ranges.appendedValues[position]; assembled != nil {
+		parts = append(parts, assembled)
+	} else if position > 0 {
 		parts = append(parts, s.Writes[position-1].value)
 	} else if position == 0 {
 		stored, _ := s.editor.Value(key)
@@ -93,7 +102,12 @@ func (s *WriteSet) readValue(key string, state keyState) []byte {
 		return parts[0]
 	}
 	slices.Reverse(parts)
-	return slices.Concat(parts...)
+	// Each copy would otherwise visit all earlier appends again, however short they are.
+	if s.ranges.appendedValues == nil {
+		s.ranges.appendedValues = map[int][]byte{}
+	}
+	s.ranges.appendedValues[state.position] = slices.Concat(parts...)
+	return s.ranges.appendedValues[state.position]
 }
 
 // evaluateRangeDeletion covers the keys of a range with the fewest prefixes that lie within it. So the
@@ -101,9 +115,10 @@ func (s *WriteSet) readValue(key string, state keyState) []byte {
 func (s *WriteSet) evaluateRangeDeletion(start, end string) {
 	for cursor := start; ; {
 		keys := s.listKeys(cursor, end, 2)
-		if len(keys) == 0 || !s.addWork(rangeWork{keyCount: 1}) {
+		if len(keys) == 0 || !s.addRangeCost(Cost{KeyCount: 1}) {
 			return
 		}
+		s.Err = s.budget.addCost(Cost{CopiedBytes: len(keys[0].key)})
 		prefix, isWithin := findPrefixWithin(keys[0].key, start, end)
 		if isWithin && len(keys) == 2 && strings.HasPrefix(keys[1].key, prefix) {
 			s.addBlindWrite(Write{Kind: WriteDeletePrefix, Origin: OriginRange, Key: prefix})
@@ -139,7 +154,7 @@ func (s *WriteSet) listKeys(start, end string, limit int) []listedKey {
 	unwrittenCount := len(keys)
 	var deletedKeys []string
 	for key := range s.ranges.writtenKeys.Ascend(btreemap.GE(start), btreemap.LT(end)) {
-		if len(keys)-unwrittenCount == limit || !s.addWork(rangeWork{scannedCount: 1}) {
+		if len(keys)-unwrittenCount == limit || !s.addRangeCost(Cost{ScannedCount: 1}) {
 			break
 		}
 		if state := s.findState(key); state.exists {
@@ -157,6 +172,7 @@ func (s *WriteSet) listKeys(start, end string, limit int) []listedKey {
 
 // listUnwrittenKeys is listKeys for the editor's keys that no write has affected.
 func (s *WriteSet) listUnwrittenKeys(start, end string, limit int) (keys []listedKey) {
+	listedBytes := 0
 	for cursor := max(start, s.ranges.scanStarts[start]); cursor != "" && cursor < end && s.Err == nil; {
 		scanStart := cursor
 		cursor = ""
@@ -164,7 +180,12 @@ func (s *WriteSet) listUnwrittenKeys(start, end string, limit int) (keys []liste
 			if position := s.deletedPrefixes.FindPosition(key); position > 0 {
 				cursor = computePrefixEnd(s.Writes[position-1].Key)
 			} else if _, isWritten := s.written[key]; !isWritten {
-				keys = append(keys, listedKey{strings.Clone(key), keyState{exists: true, size: int(item.Size), data: bytes.Clone(item.Data)}})
+				state := keyState{exists: true, size: int(item.Size)}
+				// A transfer that needs any later value is too large.
+				if listedBytes += len(item.Data); listedBytes <= kv.MaxCommitBytes {
+					state.data = bytes.Clone(item.Data)
+				}
+				keys = append(keys, listedKey{strings.Clone(key), state})
 			}
 			if len(keys) == 0 {
 				if s.ranges.scanStarts == nil {
@@ -172,15 +193,15 @@ func (s *WriteSet) listUnwrittenKeys(start, end string, limit int) (keys []liste
 				}
 				s.ranges.scanStarts[start] = max(cursor, key+"\x00")
 			}
-			return s.addWork(rangeWork{scannedCount: 1}) && cursor == "" && len(keys) < limit
+			return s.addRangeCost(Cost{ScannedCount: 1}) && cursor == "" && len(keys) < limit
 		})
 	}
 	return keys
 }
 
-func (s *WriteSet) addWork(work rangeWork) (mayContinue bool) {
+func (s *WriteSet) addRangeCost(cost Cost) (mayContinue bool) {
 	if s.Err == nil {
-		s.Err = s.budget.addWork(work)
+		s.Err = s.budget.addRangeCost(cost)
 	}
 	return s.Err == nil
 }

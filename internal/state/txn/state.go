@@ -9,11 +9,12 @@ import (
 type State struct {
 	deletions   deletionLog
 	directories directoryLog
+	backlog     backlogLog
 }
 
 // CaptureState takes constant time.
 func (k *Keyspace) CaptureState() State {
-	return State{k.deletions.deletionLog, directoryLog{k.directories.deletionLog, k.directories.rangeWorkEnd}}
+	return State{k.deletions.deletionLog, directoryLog{k.directories.deletionLog, k.directories.rangeWorkEnd}, k.backlog.backlogLog}
 }
 
 // ComputeChecksum returns the digest's checksum of s and of the staged batch, which share one field.
@@ -24,7 +25,7 @@ func (s *State) ComputeChecksum(level replicated.Level, stagedChecksum uint64) (
 	if level >= replicated.LevelCapacity {
 		checksum = replicated.HashNumbers(checksum, s.directories.horizon, s.directories.checksum, uint64(s.directories.rangeWorkEnd))
 	}
-	return checksum
+	return checksum + s.backlog.checksum
 }
 
 // ExportDeletions emits the replicated.RecordDeletions.
@@ -32,15 +33,22 @@ func (s *State) ExportDeletions(emitRecord replicated.EmitFunc) {
 	emitRecord(replicated.RecordDeletions, &s.deletions)
 }
 
-// ExportDirectories emits the replicated.RecordDirectories.
+// ExportDirectories emits the replicated.RecordDirectories, and the replicated.RecordBacklog unless that is empty.
 func (s *State) ExportDirectories(emitRecord replicated.EmitFunc) {
 	emitRecord(replicated.RecordDirectories, &s.directories)
+	if len(s.backlog.charges) > 0 {
+		emitRecord(replicated.RecordBacklog, &s.backlog)
+	}
 }
 
 // ImportRecord adds a record of ExportDeletions or ExportDirectories.
 func (k *Keyspace) ImportRecord(codec *wire.Codec, kind byte, body []byte) error {
-	if kind == replicated.RecordDeletions {
+	switch kind {
+	case replicated.RecordDeletions:
 		return k.deletions.importLog(codec, body)
+	case replicated.RecordBacklog:
+		return k.backlog.importLog(codec, body)
+	default:
+		return k.directories.importLog(codec, body)
 	}
-	return k.directories.importLog(codec, body)
 }

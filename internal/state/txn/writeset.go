@@ -102,6 +102,8 @@ type keyState struct {
 	data []byte
 	// position is the 1-based position of the write that set it, or 0.
 	position int
+	// version is that of the editor's item, if position is 0.
+	version uint64
 }
 
 func (s *keyState) measure(key string) growth {
@@ -134,11 +136,25 @@ type WriteSet struct {
 	digits []byte
 	ranges rangeState
 	// budget outlasts reset, because the commit's conditions use it first.
-	budget rangeBudget
+	budget commitBudget
 }
 
 // HasTransfers reports whether a move or a copy has added writes.
-func (s *WriteSet) HasTransfers() bool { return s.budget.used.byteCount > 0 }
+func (s *WriteSet) HasTransfers() bool { return s.budget.rangeCost.CopiedBytes > 0 }
+
+// GetCost returns the commit's cost so far.
+func (s *WriteSet) GetCost() Cost { return s.budget.total }
+
+// ChargeTransferredLifetimes adds the cost of the lifetimes that the writes have, once moved keys have inherited theirs.
+func (s *WriteSet) ChargeTransferredLifetimes() error {
+	count := 0
+	for index := range s.Writes {
+		if s.Writes[index].HasLifetime() {
+			count++
+		}
+	}
+	return s.budget.addCost(Cost{LifetimeCount: max(count-s.budget.total.LifetimeCount, 0)})
+}
 
 // reset empties the set for about expectedCount writes over editor. It reuses all memory but that of results.
 func (s *WriteSet) reset(editor *tree.Editor, expectedCount int) {
@@ -211,7 +227,7 @@ func (s *WriteSet) findState(key string) keyState {
 		return state
 	}
 	item := s.editor.Item(key)
-	return keyState{exists: item.Exists(), size: int(item.Size), data: item.Data}
+	return keyState{exists: item.Exists(), size: int(item.Size), data: item.Data, version: item.Version}
 }
 
 // measureNetGrowth passes the exact growth of a measured set to visit in disjoint parts: first each outermost
