@@ -28,7 +28,7 @@ const (
 
 var (
 	replaySeedCount  = flag.Uint64("replay-seeds", 20, "number of random logs for each feature level")
-	replayOutputPath = flag.String("replay-output", "", "write the digests of the random logs to this file, and compare nothing")
+	replayOutputPath = flag.String("replay-output", "", "write the digests of one test's random logs to this file, and compare none")
 )
 
 var (
@@ -189,19 +189,23 @@ func TestRandomLogsReplayAsInEarlierRelease(t *testing.T) {
 		}
 	}
 	t.Logf("replies by result: %v", codeCounts)
+	compareReplayDigests(t, lines, goldenReplayPath)
+	requireEqual(t, "results that the logs reach", slices.Sorted(maps.Keys(codeCounts)), []kv.Code{
+		kv.CodeOK, kv.CodeNotFound, kv.CodeConditionFailed, kv.CodeOutcomeUnknown, kv.CodeSnapshotExpired, kv.CodeQuotaExceeded,
+		kv.CodePermissionDenied, kv.CodeInvalidArgument, kv.CodeLeaseExpired,
+	})
+}
+
+func compareReplayDigests(t *testing.T, lines []string, goldenPath string) {
 	if *replayOutputPath != "" {
 		requireEqual(t, "error of WriteFile", os.WriteFile(*replayOutputPath, []byte(strings.Join(lines, "")), 0o600), nil)
 		return
 	}
-	golden, err := os.ReadFile(goldenReplayPath)
+	golden, err := os.ReadFile(goldenPath)
 	requireEqual(t, "error of ReadFile", err, nil)
 	expectedLines := slices.Collect(strings.Lines(string(golden)))
 	requireEqual(t, "line count", len(lines), len(expectedLines))
 	for index, line := range lines {
 		requireEqual(t, "digest", line, expectedLines[index])
 	}
-	requireEqual(t, "results that the logs reach", slices.Sorted(maps.Keys(codeCounts)), []kv.Code{
-		kv.CodeOK, kv.CodeNotFound, kv.CodeConditionFailed, kv.CodeOutcomeUnknown, kv.CodeSnapshotExpired, kv.CodeQuotaExceeded,
-		kv.CodePermissionDenied, kv.CodeInvalidArgument, kv.CodeLeaseExpired,
-	})
 }
