@@ -50,7 +50,6 @@ func (t *Table) ImportRecord(codec *wire.Codec, body []byte) error {
 		}
 		t.appendRecord(&t.record, encoded)
 	}
-	t.active.lastTime = imported.lastTime
-	t.active.lastIndex, t.importedIndex = imported.lastIndex, max(t.importedIndex, imported.lastIndex)
+	t.active.lastIndex, t.active.lastTime = imported.lastIndex, imported.lastTime
 	return nil
 }

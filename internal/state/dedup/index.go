@@ -58,10 +58,10 @@ func (x *commitIndex) locateLink(number uint64) *link {
 
 func (x *commitIndex) locateHead(hash uint64) *uint32 { return &x.heads[hash&uint64(len(x.heads)-1)] }
 
-// findCandidates yields the numbers of the records that may have hash, the newest first.
-func (x *commitIndex) findCandidates(hash uint64) iter.Seq[uint64] {
+// findCandidates yields the numbers of the records that may have hash, from the newest down to the nonzero minNumber.
+func (x *commitIndex) findCandidates(hash, minNumber uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for number := x.findNewest(hash); number != 0; number = x.findOlder(number) {
+		for number := x.findNewest(hash); number >= minNumber; number = x.findOlder(number) {
 			if x.locateLink(number).matchesHash(hash) && !yield(number) {
 				return
 			}

@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/bits"
+	"slices"
+	"sort"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -26,18 +28,43 @@ const (
 	maxPartHeadCount = 1 << 20
 	// partGroupSlotCount keeps the retries of one broker from causing lookups for the parts of most others.
 	partGroupSlotCount = 4093
+	// manifestFilterWords has several bits for each part of the largest merged commit.
+	manifestFilterWords = 128
 )
 
 // Manifest lists the applied parts of a merged commit. The zero value has none.
-type Manifest struct{ partHashes []byte }
+type Manifest struct {
+	partHashes []byte
+	// filter has the bit of locateFilterBit for each part.
+	filter [manifestFilterWords]uint64
+}
+
+func (m *Manifest) locateFilterBit(bodyHash uint64) (word *uint64, bit uint64) {
+	return &m.filter[bodyHash>>8%manifestFilterWords], 1 << (bodyHash >> 1 % 64)
+}
 
 // AddPart adds the part whose Attempt has bodyHash.
 func (m *Manifest) AddPart(bodyHash uint64) {
 	m.partHashes = binary.LittleEndian.AppendUint64(m.partHashes, bodyHash)
+	word, bit := m.locateFilterBit(bodyHash)
+	*word |= bit
+}
+
+// HasPart reports whether bodyHash was added.
+func (m *Manifest) HasPart(bodyHash uint64) bool {
+	if word, bit := m.locateFilterBit(bodyHash); *word&bit == 0 {
+		return false
+	}
+	for encoded := range slices.Chunk(m.partHashes, partHashBytes) {
+		if binary.LittleEndian.Uint64(encoded) == bodyHash {
+			return true
+		}
+	}
+	return false
 }
 
 // RecordManifest records the parts of user, if there are any. The last has version.
-func (t *Table) RecordManifest(manifest Manifest, user uint32, version, logIndex uint64) {
+func (t *Table) RecordManifest(manifest *Manifest, user uint32, version, logIndex uint64) {
 	if len(manifest.partHashes) > 0 {
 		// The version makes the ID unique, so that manifests form no chain in the index of records.
 		reply := wire.CommitReply{Message: string(manifest.partHashes), Version: version, LogIndex: logIndex}
@@ -45,12 +72,19 @@ func (t *Table) RecordManifest(manifest Manifest, user uint32, version, logIndex
 	}
 }
 
-// IsPartDecided reports whether a retry of part, as an ordinary commit, has a record. recentIndex is the part's.
-func (t *Table) IsPartDecided(part *Attempt, recentIndex uint64) (isDecided bool) {
-	if recentIndex < max(t.importedIndex, t.lastPartIndexes[part.ID.GetGroup()%partGroupSlotCount]) {
-		_, isDecided = t.FindReply(part)
+// mayHavePartRecord is true if any record has the ID of a part of group, whatever a client has sent.
+func (t *Table) mayHavePartRecord(group uint64) bool {
+	return t.newestPartRecords[group%partGroupSlotCount] >= t.index.firstNumber
+}
+
+// AddPartPrefetch is AddPrefetch for a part of group, whose Attempt has bodyHash.
+func (t *Table) AddPartPrefetch(group uint64, body []byte, bodyHash uint64) {
+	if t.mayHavePartRecord(group) {
+		t.AddPrefetch(body)
 	}
-	return isDecided
+	if t.parts.countRecords() > 0 {
+		prefetch.Value(t.parts.locateHead(maphash.Comparable(t.seed, bodyHash)))
+	}
 }
 
 // FindMergedReply returns the reply for attempt if a merged commit has applied it after recentIndex.
@@ -61,8 +95,11 @@ func (t *Table) FindMergedReply(attempt *Attempt, recentIndex uint64) (wire.Comm
 	if !attempt.ID.IsPart() || t.parts.countRecords() == 0 {
 		return wire.CommitReply{}, false
 	}
-	hash := maphash.Comparable(t.seed, attempt.BodyHash)
-	for number := range t.parts.findCandidates(hash) {
+	minNumber := t.active.firstPartNumber
+	if count := len(t.sealed); count > 0 && t.sealed[count-1].lastIndex > recentIndex {
+		minNumber = t.sealed[sort.Search(count, func(index int) bool { return t.sealed[index].lastIndex > recentIndex })].firstPartNumber
+	}
+	for number := range t.parts.findCandidates(maphash.Comparable(t.seed, attempt.BodyHash), minNumber) {
 		holder := t.findSegment(number, func(s *segment) uint64 { return s.firstPartNumber })
 		manifest := t.parseRecord(holder, t.parts.locateLink(number).getOffset())
 		if manifest.reply.LogIndex <= recentIndex {

@@ -122,15 +122,14 @@ type Table struct {
 	// These are set for each entry from LevelCapacity on. The scaled limits apply to the records within RetentionTime of logTime.
 	logTime      time.Duration
 	scaledLimits Limits
-	// Every record whose ID is a part's has a log index of at most importedIndex, or of its group's element of lastPartIndexes.
-	// They only spare lookups, so they may differ between members.
-	importedIndex   uint64
-	lastPartIndexes [partGroupSlotCount]uint64
 
+	// These differ between members, and no result depends on them.
 	seed  maphash.Seed
 	index commitIndex
 	// parts has, for each part of a manifest, a link with that manifest's offset. It has no heads before the first.
 	parts commitIndex
+	// newestPartRecords has, by group, the number in index of the newest record whose ID is a part's.
+	newestPartRecords [partGroupSlotCount]uint64
 
 	codec      wire.Codec
 	record     commitRecord
@@ -151,7 +150,10 @@ func (t *Table) hashID(id wire.CommitID) uint64 { return maphash.Comparable(t.se
 
 // FindReply returns the reply of the newest record that matches attempt.
 func (t *Table) FindReply(attempt *Attempt) (wire.CommitReply, bool) {
-	for number := range t.index.findCandidates(t.hashID(attempt.ID)) {
+	if attempt.ID.IsPart() && !t.mayHavePartRecord(attempt.ID.GetGroup()) {
+		return wire.CommitReply{}, false
+	}
+	for number := range t.index.findCandidates(t.hashID(attempt.ID), t.index.firstNumber) {
 		if record := t.readRecord(number); record.matchesAttempt(attempt) {
 			return record.reply, true
 		}
@@ -215,9 +217,6 @@ func (t *Table) RecordReply(attempt Attempt, reply wire.CommitReply, logIndex ui
 	t.evictSegments(uint64(len(t.encoded)))
 	t.appendRecord(&t.record, t.encoded)
 	t.active.lastIndex, t.active.lastTime = logIndex, t.logTime
-	if attempt.ID.IsPart() {
-		t.lastPartIndexes[attempt.ID.GetGroup()%partGroupSlotCount] = logIndex
-	}
 }
 
 func (t *Table) appendRecord(record *commitRecord, encoded []byte) {
@@ -225,6 +224,9 @@ func (t *Table) appendRecord(record *commitRecord, encoded []byte) {
 		t.growIndex()
 	}
 	offset := len(t.active.data)
+	if record.ID.IsPart() {
+		t.newestPartRecords[record.ID.GetGroup()%partGroupSlotCount] = t.index.nextNumber
+	}
 	t.index.addRecord(t.hashID(record.ID), offset)
 	if record.BodyHash == manifestBodyHash {
 		t.indexParts(record, offset)

@@ -19,15 +19,19 @@ func (d *driver) buildPart(operations ...kv.Operation) []byte {
 	return new(wire.Codec).Append(nil, &wire.CommitBody{ID: id, RecentIndex: d.index, Txn: kv.Txn{Operations: operations}})
 }
 
-// commitParts merges parts for the barrier "a/b".
 func (d *driver) commitParts(user uint32, parts ...[]byte) wire.CommitReply {
+	return d.commitBody(d.buildMergedCommit(user, parts...))
+}
+
+// buildMergedCommit merges parts for the barrier "a/b".
+func (d *driver) buildMergedCommit(user uint32, parts ...[]byte) []byte {
 	var joined []byte
 	for _, part := range parts {
 		joined = replicated.AppendSized(joined, part)
 	}
 	d.sequence++
 	body := wire.CommitBody{ID: wire.NewGroupID(testGroup, d.sequence), RecentIndex: d.index, Txn: wire.NewMergedTxn("a/b", joined), User: user}
-	return d.commitBody(new(wire.Codec).Append(nil, &body))
+	return new(wire.Codec).Append(nil, &body)
 }
 
 func requireSkipped(t *testing.T, reply wire.CommitReply, expected ...int64) {
@@ -199,4 +203,56 @@ func TestPartsWithRangeWorkAreNotMerged(t *testing.T) {
 	requireSkipped(t, d.commitParts(0, d.buildPart(buildPut("a/x/0", "")), move, deletion), 1, 2)
 	requireEqual(t, "result of the move alone", d.commitBody(move).Result, kv.CodeOK)
 	requireEqual(t, "keys", listKeys(d.State().Tree), []string{"a/y/0"})
+}
+
+func TestReusedPartIDIsSkippedWhateverTheLastRestart(t *testing.T) {
+	for _, level := range []FeatureLevel{LevelCapacity, NewestLevel} {
+		d := newDriverAtLevel(level)
+		d.commitBody(d.buildPart(buildPut("a/first", "")))
+		d.sequence--
+		reused := d.buildPart(buildPut("a/second", ""))
+		d.commitOperations(buildPut("other", ""))
+		restarted := &driver{Machine: restoreState(t, d.State()), sequence: d.sequence}
+		requireSkipped(t, d.commitParts(0, reused), 0)
+		requireSkipped(t, restarted.commitParts(0, reused), 0)
+	}
+}
+
+func TestReplayedPartHasNoEffect(t *testing.T) {
+	d := newDriverAtLevel(NewestLevel)
+	d.commitOperations(buildPut("a/text", "x"))
+	applied, refused := d.buildPart(buildAdd("a/sum", 1)), d.buildPart(buildAdd("a/text", 1))
+	requireSkipped(t, d.commitParts(0, applied, refused, applied), 1, 2)
+	d.commitOperations(buildPut("a/text", "0"))
+	d.Machine = restoreState(t, d.State())
+	requireSkipped(t, d.commitParts(0, applied, refused), 0, 1)
+	requireEqual(t, "result of the refused part's retry", d.commitBody(refused).Result, kv.CodeInvalidArgument)
+	requireEqual(t, "values", []string{d.readValue("a/sum"), d.readValue("a/text")}, []string{"1", "0"})
+}
+
+// BenchmarkMergedCommit applies the parts of a large job's start, beside full tables of records and parts. An operation is one part.
+func BenchmarkMergedCommit(b *testing.B) {
+	d, parts := newDriverAtLevel(NewestLevel), make([][]byte, 128)
+	buildEntry := func() []byte {
+		for index := range parts {
+			parts[index] = d.buildPart(buildPut(fmt.Sprint("a/", d.sequence%(1<<20)), "address"))
+		}
+		return EncodeEntry(0, AppendCommit(nil, 1, d.buildMergedCommit(0, parts...)))
+	}
+	for range 1 << 13 {
+		var batch []byte
+		for range parts {
+			batch = AppendCommit(batch, 1, d.buildBody(buildPut("other", "")))
+		}
+		d.Apply(d.index+1, buildEntry())
+		d.applyBatch(0, batch)
+	}
+	b.ResetTimer()
+	for count := 0; count < b.N; count += len(parts) {
+		b.StopTimer()
+		d.Publish()
+		entry := buildEntry()
+		b.StartTimer()
+		d.Apply(d.index+1, entry)
+	}
 }

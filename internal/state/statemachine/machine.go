@@ -212,11 +212,17 @@ func (m *Machine) applyCommit(body []byte) wire.CommitReply {
 	return reply
 }
 
+// checkRecentIndex exists because the horizon only protects a commit whose record is newer than its RecentIndex.
+func (m *Machine) checkRecentIndex(recentIndex uint64) error {
+	if recentIndex >= m.index {
+		return kv.Errorf(kv.CodeInvalidArgument, "the commit's recent log index %d is not below its own log index %d", recentIndex, m.index)
+	}
+	return nil
+}
+
 func (m *Machine) executeCommit(body []byte) wire.CommitReply {
-	// The horizon only protects a commit whose record is newer than its RecentIndex.
-	if m.body.RecentIndex >= m.index {
-		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument,
-			"the commit's recent log index %d is not below its own log index %d", m.body.RecentIndex, m.index))
+	if err := m.checkRecentIndex(m.body.RecentIndex); err != nil {
+		return m.buildRefusal(err)
 	}
 	if m.level >= LevelCapacity && wire.IsMergedTxn(&m.body.Txn) {
 		return m.executeMergedCommit()
