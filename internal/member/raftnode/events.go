@@ -119,7 +119,7 @@ func (n *Node) handleRaft(inbound *peernet.Inbound, frameType peernet.FrameType,
 		return nil
 	}
 	n.reporter.checkAppliedEntry(inbound.Peer, message)
-	if n.isReplyToEarlierTerm(message) || n.Deferred.Defer(message, n.isApplyBehind()) {
+	if n.isReplyToEarlierTerm(message) || n.reporter.isDifferingResponse(inbound.Peer, message) || n.Deferred.Defer(message, n.isApplyBehind()) {
 		return nil
 	}
 	n.stepPeerMessage(message)

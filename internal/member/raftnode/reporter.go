@@ -51,10 +51,7 @@ type reportState struct {
 	checkpointTick int
 	// appliedIndex is the highest that the peer has reported, or was sent in a checkpoint.
 	appliedIndex uint64
-	// pending is a sample of the peer that this member has not reached yet, or zero.
-	pending apply.IndexedDigest
-	// differingIndex is nonzero if the last digests that could be compared differed.
-	differingIndex uint64
+	digestComparison
 }
 
 func (r *reporter) sendReports(isCheckpointing bool) {
@@ -96,25 +93,6 @@ func (r *reporter) handleReport(inbound *peernet.Inbound, report *reportMessage)
 	}
 	if len(names) >= r.network.Known.CountQuorum() {
 		r.onDivergence(datadir.NewDivergenceError(&r.Config, fmt.Sprintf("state at log index %d differs from that of members %q", index, names)))
-	}
-}
-
-func (s *reportState) compareDigests(applied *apply.State, reported [2]apply.IndexedDigest) {
-	for _, remote := range [...]apply.IndexedDigest{s.pending, reported[0], reported[1]} {
-		local := applied.GetDigest()
-		if position := slices.IndexFunc(applied.Samples, func(sample apply.IndexedDigest) bool {
-			return sample.Index == remote.Index
-		}); position >= 0 {
-			local = applied.Samples[position]
-		}
-		if local == remote {
-			s.differingIndex = 0
-		} else if local.Index == remote.Index {
-			s.differingIndex = local.Index
-		}
-	}
-	if s.pending.Index <= applied.Snapshot.Index {
-		s.pending = reported[0]
 	}
 }
 
