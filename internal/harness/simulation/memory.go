@@ -50,6 +50,11 @@ func (m *machineMemory) AddExport(abort func()) (remove func()) {
 	return func() { isRemoved = true }
 }
 
+// AddRequiredExport advances some exports during the faults.
+func (m *machineMemory) AddRequiredExport(advance func(byteCount int) bool) (remove func()) {
+	return m.AddExport(func() { advance(1) })
+}
+
 func (m *memberNode) setMemoryQuotas(quotaBytes, leaseQuotaBytes uint64) {
 	m.memory.schedule = m.schedule
 	m.memory.limit = kv.MemoryLimit{Member: m.name, Cause: "simulated", Bytes: 1 + quotaBytes, QuotaBytes: quotaBytes, LeaseQuotaBytes: leaseQuotaBytes}

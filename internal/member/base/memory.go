@@ -10,6 +10,9 @@ type Memory interface {
 	// abort is called on any goroutine. It must release the snapshot before it returns, and the allocation of
 	// nodes waits meanwhile. It may wait for the disk, but not for a loop, a worker or a peer.
 	AddExport(abort func()) (remove func())
+	// AddRequiredExport is AddExport for a reader that must complete. A shortage instead calls advance, under
+	// the same rules, which reads byteCount further, and reports whether it has then released the snapshot.
+	AddRequiredExport(advance func(byteCount int) (isReleased bool)) (remove func())
 	// CheckImport returns an error if the nodes that were imported so far leave too little memory to serve them.
 	CheckImport() error
 }
@@ -22,6 +25,9 @@ func (UnlimitedMemory) GetLimit() kv.MemoryLimit { return kv.MemoryLimit{} }
 
 // AddExport implements Memory.
 func (UnlimitedMemory) AddExport(func()) (remove func()) { return func() {} }
+
+// AddRequiredExport implements Memory.
+func (UnlimitedMemory) AddRequiredExport(func(int) bool) (remove func()) { return func() {} }
 
 // CheckImport implements Memory.
 func (UnlimitedMemory) CheckImport() error { return nil }

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"errors"
+	"io"
 	"iter"
 	"sync"
 	"sync/atomic"
@@ -55,18 +56,17 @@ func (c *Cursor) VisitChunk(maxBytes int, visit func(record []byte) error) (isLa
 			})
 		})
 	}
-	for count, byteCount := 0, 0; count < maxChunkRecords && byteCount < maxBytes; count++ {
-		record, hasRecord := c.next()
-		if !hasRecord {
-			c.releaseSnapshot()
-			return true, c.err
+	isLast, err = visitRecords(maxBytes, func() ([]byte, error) {
+		if record, hasRecord := c.next(); hasRecord {
+			return record, nil
 		}
-		if err := visit(record); err != nil {
-			return false, err
-		}
-		byteCount += len(record)
+		return nil, io.EOF
+	}, visit)
+	if isLast {
+		c.releaseSnapshot()
+		return true, c.err
 	}
-	return false, nil
+	return false, err
 }
 
 // abort waits for a chunk in progress. Otherwise the slabs would grow until the snapshot is released.
@@ -77,10 +77,10 @@ func (c *Cursor) abort() {
 	c.releaseSnapshot()
 }
 
-// replaceAbort makes a shortage of memory call release, which must end the export. It precedes the first chunk.
-func (c *Cursor) replaceAbort(memory base.Memory, release func()) {
+// replaceAbort makes a shortage of memory call advance, as in base.Memory.AddRequiredExport. It precedes the first chunk.
+func (c *Cursor) replaceAbort(memory base.Memory, advance func(byteCount int) (isReleased bool)) {
 	c.unregister()
-	c.unregister = memory.AddExport(release)
+	c.unregister = memory.AddRequiredExport(advance)
 }
 
 func (c *Cursor) releaseSnapshot() {

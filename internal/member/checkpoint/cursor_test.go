@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"errors"
+	"math"
 	"runtime"
 	"testing"
 
@@ -17,6 +18,10 @@ type recordingMemory struct {
 func (m *recordingMemory) AddExport(abort func()) (remove func()) {
 	m.abort = abort
 	return func() { m.abort = nil }
+}
+
+func (m *recordingMemory) AddRequiredExport(advance func(byteCount int) bool) (remove func()) {
+	return m.AddExport(func() { advance(math.MaxInt) })
 }
 
 func TestAbortEndsTheExportAndFailsTheNextChunk(t *testing.T) {

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -38,12 +39,12 @@ func (m *chunkMessage) Code(c *wire.Codec) {
 	c.Bool(&m.isLast)
 }
 
-// Transfer streams the leader's state, from memory, to a follower whose next
-// entry has left the log. Raft pauses replication to it until the outcome is reported.
+// Transfer streams the leader's state to a follower whose next entry has left the log: from memory, or from a spool
+// if a shortage of memory has aborted the previous one. Raft pauses replication to it until the outcome is reported.
 type Transfer struct {
 	Link   peernet.Link
-	Index  uint64 // a lower bound until the state is captured
-	cursor *Cursor
+	Index  uint64       // a lower bound until the state is captured
+	source recordSource // nil until the state is captured, and after the end
 
 	UnansweredCount int
 	// waitTicks counts the ticks with an unanswered chunk since the last reply. The link was backlogged in backlogTicks of them.
@@ -66,6 +67,8 @@ type Sender struct {
 	// OnDelivery is called for each acknowledged chunk.
 	OnDelivery func(*peernet.Peer)
 	transfers  peernet.States[Transfer]
+	// needsSpool has the Raft IDs of the peers whose last transfer ran out of memory.
+	needsSpool map[uint64]bool
 }
 
 // GetTransfer returns the transfer to peer, which may have failed, or nil.
@@ -82,10 +85,7 @@ func (s *Sender) StartTransfer(peer *peernet.Peer, message *raftpb.Message) {
 	s.EndTransfer(peer)
 	t := s.transfers.Get(peer)
 	t.Index = message.GetSnapshot().GetMetadata().GetIndex()
-	t.Link = s.Network.NewLink(peer, peernet.ChannelTransfer, func(err error) {
-		s.Logger.Warn("sending a checkpoint failed", "peer", peer.Name, "error", err)
-		t.hasFailed, t.reportTick = true, s.TickCount+base.RetryTicks
-	})
+	t.Link = s.Network.NewLink(peer, peernet.ChannelTransfer, func(err error) { s.failTransfer(t, err) })
 	t.Link.OnChunkReply = func() {
 		t.UnansweredCount, t.waitTicks, t.backlogTicks = t.UnansweredCount-1, 0, 0
 		s.OnDelivery(peer)
@@ -95,14 +95,66 @@ func (s *Sender) StartTransfer(peer *peernet.Peer, message *raftpb.Message) {
 		if s.transfers[peer] != t {
 			return
 		}
-		s.Logger.Info("sending a checkpoint", "peer", peer.Name, "index", captured.Index)
+		isSpooled := s.needsSpool[peer.RaftID]
+		delete(s.needsSpool, peer.RaftID)
+		s.Logger.Info("sending a checkpoint", "peer", peer.Name, "index", captured.Index, "through_disk", isSpooled)
 		info := captured.DescribeCheckpoint()
-		t.Index, t.cursor = captured.Index, NewStateCursor(&s.Config, captured.State)
-		message.Snapshot = &raftpb.Snapshot{Metadata: info.Metadata, Data: info.Extra}
-		t.Link.Dial()
-		t.Link.Send(s.Network.Codec.EncodeRaft(peernet.FrameTransferStart, message, peernet.Freshness{}))
-		s.continueTransfer(t)
+		t.Index, message.Snapshot = captured.Index, &raftpb.Snapshot{Metadata: info.Metadata, Data: info.Extra}
+		startSending := func() {
+			t.Link.Dial()
+			t.Link.Send(s.Network.Codec.EncodeRaft(peernet.FrameTransferStart, message, peernet.Freshness{}))
+			s.continueTransfer(t)
+		}
+		if isSpooled {
+			s.startSpool(t, captured, startSending)
+		} else {
+			t.source = NewStateCursor(&s.Config, captured.State)
+			startSending()
+		}
 	})
+}
+
+// startSpool calls done once the spool is written, unless the transfer has ended.
+func (s *Sender) startSpool(t *Transfer, captured apply.Captured, done func()) {
+	spooled := newSpool(s.Instance, captured)
+	t.source = spooled
+	// The footprint exceeds the file, so the log keeps some space.
+	neededBytes := captured.State.Tree.Size().Footprint
+	var isLast bool
+	var err error
+	var continueSpool func()
+	continueSpool = func() {
+		switch {
+		case s.transfers[t.Link.Peer] != t:
+		case err != nil:
+			s.failTransfer(t, fmt.Errorf("write it to the disk: %w", err))
+		case isLast:
+			done()
+		default:
+			s.RunBackground(func() { isLast, err = spooled.job.writeChunk(s.Store, urgentStepFactor*checkpointStepBytes) }, continueSpool)
+		}
+	}
+	s.RunBackground(func() { err = s.Store.CheckFreeSpace(neededBytes) }, continueSpool)
+}
+
+func (s *Sender) failTransfer(t *Transfer, err error) {
+	s.Logger.Warn("sending a checkpoint failed", "peer", t.Link.Peer.Name, "error", err)
+	t.hasFailed, t.reportTick = true, s.TickCount+base.RetryTicks
+	if errors.Is(err, errExportAborted) {
+		if s.needsSpool == nil {
+			s.needsSpool = map[uint64]bool{}
+		}
+		s.needsSpool[t.Link.Peer.RaftID] = true
+	}
+	s.closeSource(t)
+}
+
+// closeSource follows the work that is queued for t.
+func (s *Sender) closeSource(t *Transfer) {
+	if t.source != nil {
+		s.BackgroundWorker.Do(t.source.Close, nil)
+		t.source = nil
+	}
 }
 
 func (s *Sender) continueTransfer(t *Transfer) {
@@ -119,11 +171,12 @@ func (s *Sender) continueTransfer(t *Transfer) {
 		return
 	}
 	t.isExporting = true
+	source := t.source
 	var frame []byte
 	var chunk chunkMessage
 	var err error
 	s.RunBackground(func() {
-		chunk.isLast, err = t.cursor.VisitChunk(s.Config.GetChunkBytes(), func(record []byte) error {
+		chunk.isLast, err = source.VisitChunk(s.Config.GetChunkBytes(), func(record []byte) error {
 			chunk.records = append(chunk.records, bytes.Clone(record))
 			return nil
 		})
@@ -168,7 +221,7 @@ func (s *Sender) EndTransfer(peer *peernet.Peer) {
 	if t := s.transfers[peer]; t != nil {
 		delete(s.transfers, peer)
 		t.Link.Close()
-		s.BackgroundWorker.Do(t.cursor.Close, nil)
+		s.closeSource(t)
 	}
 }
 

@@ -51,7 +51,7 @@ type Writer struct {
 	timer     event.Timer // paces job
 	RetryTick int         // no checkpoint starts before it
 	// isRequired is set from an abort for lack of memory until a checkpoint succeeds. A required checkpoint is not
-	// paced, and a shortage completes it while commits wait: the log is bounded even if no second tree fits.
+	// paced, and a shortage advances it while commits wait: the log is bounded even if no second tree fits.
 	isRequired bool
 	// rewrittenBytes is the data that a checkpoint had to rewrite when the log had measuredLogBytes.
 	rewrittenBytes, measuredLogBytes int64
@@ -59,7 +59,7 @@ type Writer struct {
 	headBytes int64
 }
 
-// writeJob belongs to the background worker, once it has its state, except that a shortage of memory completes it from any goroutine.
+// writeJob belongs to the background worker, once it has its state, except that a shortage of memory advances it from any goroutine.
 type writeJob struct {
 	info   storage.CheckpointInfo
 	cursor *Cursor
@@ -96,14 +96,17 @@ func (j *writeJob) addRecord(record []byte) error {
 	return j.writer.Add(record)
 }
 
-// writeRemainder releases the snapshot. The worker's next writeChunk returns the result.
-func (j *writeJob) writeRemainder(store *storage.Store) {
-	for {
-		if isLast, err := j.writeChunk(store, urgentStepFactor*checkpointStepBytes); isLast || err != nil {
-			j.cursor.abort()
-			return
+// require makes a shortage of memory write a part of the job instead of aborting it. The worker's next writeChunk returns the result.
+func (j *writeJob) require(memory base.Memory, store *storage.Store) {
+	j.cursor.replaceAbort(memory, func(byteCount int) (isReleased bool) {
+		for ; byteCount > 0; byteCount -= urgentStepFactor * checkpointStepBytes {
+			if isLast, err := j.writeChunk(store, urgentStepFactor*checkpointStepBytes); isLast || err != nil {
+				j.cursor.abort()
+				return true
+			}
 		}
-	}
+		return false
+	})
 }
 
 func (j *writeJob) close() {
@@ -171,8 +174,8 @@ func (w *Writer) StartIfDue(isPeerWriting bool, minIndex uint64) bool {
 			job.headBytes.Store(job.writtenBytes.Load())
 			return job.plan.Export(sweep, job.writer.StartPart, visit)
 		})
-		if store := w.Store; w.isRequired {
-			job.cursor.replaceAbort(w.Config.Memory, func() { job.writeRemainder(store) })
+		if w.isRequired {
+			job.require(w.Config.Memory, w.Store)
 		}
 		w.continueCheckpoint()
 	})

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +25,9 @@ const fragmentedRefreshCount = 5
 // The member exits below exitSteps.
 const abortSteps, exitSteps = 8, 4
 
+// A shortage advances a required export by pacingFactor steps at a time. It completes it if the slabs exceed their budget by maxExcessSteps.
+const pacingFactor, maxExcessSteps = 2, 2
+
 // Options configures a Governor.
 type Options struct {
 	MemberName string
@@ -41,7 +42,7 @@ type Options struct {
 // Governor applies the limit to the Go runtime, the slabs and the history. A process has one. It is safe for concurrent use.
 //
 // The quota leaves spare room for nodes. Whatever retains old ones is given up when they pass
-// their budget: first garbage, then the history, and then the newest export.
+// their budget: first garbage, then the history, and then the newest export. A required export is advanced instead.
 type Governor struct {
 	options Options
 	// maxHeapBytes is GOMEMLIMIT.
@@ -52,8 +53,7 @@ type Governor struct {
 	// checkedBytes is the size of the slabs at the last check for exhaustion, and peakBytes the largest at any shortage. They belong to relieveShortage.
 	checkedBytes, peakBytes uint64
 
-	exportsMutex sync.Mutex
-	exports      []*func() // oldest first
+	exports exportList
 }
 
 // assessment is the result of one reading of the limits.
@@ -147,32 +147,6 @@ func (g *Governor) SetHistory(snapshots *history.History) {
 // GetLimit implements member.Memory.
 func (g *Governor) GetLimit() kv.MemoryLimit { return g.current.Load().limit }
 
-// AddExport implements member.Memory.
-func (g *Governor) AddExport(abort func()) (remove func()) {
-	g.exportsMutex.Lock()
-	defer g.exportsMutex.Unlock()
-	g.exports = append(g.exports, &abort)
-	return func() {
-		g.exportsMutex.Lock()
-		defer g.exportsMutex.Unlock()
-		g.exports = slices.DeleteFunc(g.exports, func(export *func()) bool { return export == &abort })
-	}
-}
-
-// abortNewestExport reports whether there were more than keptCount exports.
-func (g *Governor) abortNewestExport(keptCount int) bool {
-	g.exportsMutex.Lock()
-	if len(g.exports) <= keptCount {
-		g.exportsMutex.Unlock()
-		return false
-	}
-	abort := *g.exports[len(g.exports)-1]
-	g.exports = slices.Delete(g.exports, len(g.exports)-1, len(g.exports))
-	g.exportsMutex.Unlock()
-	abort()
-	return true
-}
-
 // CheckImport implements member.Memory.
 func (g *Governor) CheckImport() error {
 	if current := g.current.Load(); slab.ReadUsage().OccupiedBytes > current.nodeBytes && !current.fitsAfterCollection() {
@@ -197,19 +171,33 @@ func (g *Governor) relieveShortage() {
 		return
 	}
 	// The oldest export continues while it can, so that exports do not starve each other.
-	for g.abortNewestExport(1) {
+	for g.exports.abortNewest(1) {
 		if current.fitsAfterCollection() {
 			return
 		}
 	}
 	g.limitHeap(current)
 	short, isShort := findShortLimit(abortSteps * current.stepBytes)
-	if (isShort || !current.selected.isAdvisory) && g.abortNewestExport(0) {
-		tree.Reclaim()
+	if !isShort && current.selected.isAdvisory {
+		g.exports.advanceRequired(1, int(current.stepBytes)*pacingFactor)
+	} else if !g.exports.abortNewest(0) || !current.fitsAfterCollection() {
+		g.advanceExports(current)
 	}
 	// An rlimit has counted the slabs since their first use, so a tree that replaces a dropped one needs nothing up to that size.
 	if isGrowing := g.recordPeak(slab.ReadUsage().OccupiedBytes); isShort && (isGrowing || !short.isRlimit) {
 		g.checkExhaustion(current)
+	}
+}
+
+// advanceExports advances the required exports until they have freed enough nodes for the allocations up to the next
+// shortage. So commits slow down to the pace of the disk, in short waits. Scattered frees empty no slab, so it counts the nodes.
+func (g *Governor) advanceExports(current *assessment) {
+	startBytes := slab.ReadStats().LiveBytes
+	for g.exports.advanceRequired(0, int(current.stepBytes)*pacingFactor) {
+		tree.Reclaim()
+		if slab.ReadStats().LiveBytes+current.stepBytes <= startBytes && slab.ReadUsage().OccupiedBytes <= current.nodeBytes+maxExcessSteps*current.stepBytes {
+			return
+		}
 	}
 }
 

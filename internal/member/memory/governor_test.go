@@ -134,3 +134,30 @@ func TestOnlyGrowthPastThePeakExhaustsAnRlimit(t *testing.T) {
 		runtime.KeepAlive(built)
 	}
 }
+
+func TestShortageAdvancesRequiredExportInSteps(t *testing.T) {
+	g, editor := newGovernor(t, false), tree.New(1).Edit()
+	current := g.current.Load()
+	// The parts stand for the nodes of a snapshot that its export has not passed.
+	var parts []tree.Tree
+	for range current.nodeBytes * 3 / 4 / current.stepBytes {
+		parts = append(parts, overwriteTree(tree.New(1).Edit(), current.stepBytes, 1))
+	}
+	partCount, isHolderAborted := len(parts), false
+	g.AddExport(func() { isHolderAborted = true })
+	g.AddRequiredExport(func(byteCount int) bool {
+		if !isHolderAborted {
+			t.Error("commits waited for the required export while an older one could be aborted")
+		}
+		parts = slices.Delete(parts, 0, min(byteCount/int(current.stepBytes), len(parts)))
+		return len(parts) == 0
+	})
+	overwriteTree(editor, current.nodeBytes/2, 1)
+	if occupiedBytes := slab.ReadUsage().OccupiedBytes; occupiedBytes > current.nodeBytes+2*current.stepBytes {
+		t.Errorf("%d bytes are occupied, and the budget is %d", occupiedBytes, current.nodeBytes)
+	}
+	if len(parts) == 0 || len(parts) == partCount {
+		t.Errorf("the export retains %d of %d parts, expected it to advance only as far as the allocations need", len(parts), partCount)
+	}
+	editor.Finish()
+}
