@@ -2,9 +2,13 @@ package member
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/storage"
@@ -15,6 +19,7 @@ import (
 func (m *testMember) listCheckpointFiles() []string {
 	names, err := m.disk.List("/data")
 	m.cluster.requireNoError(err)
+	slices.Sort(names)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "checkpoint-") })
 }
 
@@ -59,6 +64,49 @@ func TestCheckpointsKeepUnchangedPartsAcrossRestart(t *testing.T) {
 	// Each of the four later checkpoints may add a run to the range of the hot keys.
 	if runBytes > 2*c.checkpointLogBytes || len(names)-len(newNames) < 12 || len(names) > len(firstNames)+4 {
 		t.Fatalf("checkpoint files went from %q to %q: expected only the head and the parts with hot keys to change", firstNames, names)
+	}
+}
+
+// damageFile deletes a file, or inverts a byte in its middle.
+func (m *testMember) damageFile(name string, isDeleted bool) {
+	if isDeleted {
+		m.cluster.requireNoError(m.disk.Remove("/data/" + name))
+		return
+	}
+	file, err := m.disk.OpenReadWrite("/data/"+name, vfs.WriteCategoryUnspecified)
+	m.cluster.requireNoError(err)
+	content, offset := make([]byte, 1), m.measureFiles([]string{name})/2
+	_, readErr := file.ReadAt(content, offset)
+	_, writeErr := file.WriteAt([]byte{^content[0]}, offset)
+	m.cluster.requireNoError(errors.Join(readErr, writeErr, file.Sync(), file.Close()))
+}
+
+func TestIdleMemberRewritesEachDamagedCheckpointFile(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDeleted=", isDeleted), func(t *testing.T) {
+			c := newTestCluster(t, 1, 1, 0)
+			c.checkpointLogBytes = 8 << 10
+			c.startAll()
+			sole := c.waitForLeader()
+			sole.putMany("cold", 200)
+			c.world.Run(time.Second)
+			expected := sole.snapshot
+			// All repairs but the first are at the index of the checkpoint that they replace.
+			for index := range sole.listCheckpointFiles() {
+				names := sole.listCheckpointFiles()
+				damagedName := names[index%len(names)]
+				sole.damageFile(damagedName, isDeleted)
+				c.world.Run(15 * time.Second)
+				repairedNames := sole.listCheckpointFiles()
+				keptNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(repairedNames, name) })
+				if slices.Contains(keptNames, damagedName) || slices.Equal(keptNames, repairedNames) || len(keptNames) == 0 {
+					t.Fatalf("after damage to %s, the files went from %q to %q, expected a rewrite of only some", damagedName, names, repairedNames)
+				}
+			}
+			sole.kill(false)
+			sole.start()
+			c.waitUntil("the member has its state", func() bool { return sole.health.IsServing && sole.snapshot.Tree.Root() == expected.Tree.Root() })
+		})
 	}
 }
 

@@ -47,6 +47,7 @@ type Writer struct {
 	// isDurable is false while the state is applied ahead of the log's sync.
 	FindTruncateIndex func(index uint64) (truncateIndex uint64, isDurable bool)
 
+	scrubber  scrubber
 	job       *writeJob   // nil unless one is being written
 	timer     event.Timer // paces job
 	RetryTick int         // no checkpoint starts before it
@@ -147,9 +148,11 @@ func (w *Writer) computeThreshold() int64 {
 	return threshold + threshold*int64(position)/int64(4*len(w.Config.Members))
 }
 
-// StartIfDue reports whether it has started a checkpoint. One is due at once if the last precedes minIndex.
+// StartIfDue reports whether it has started a checkpoint. One is due at once if the last precedes minIndex, or is damaged. Call it at each tick.
 func (w *Writer) StartIfDue(isPeerWriting bool, minIndex uint64) bool {
-	if w.job != nil || w.TickCount < w.RetryTick || w.Applied.Index <= w.Store.Checkpoint().Metadata.GetIndex() {
+	w.scrubber.tick(w.Instance)
+	isDamaged, lastIndex := w.Store.HasDamagedFile(), w.Store.Checkpoint().Metadata.GetIndex()
+	if w.job != nil || w.TickCount < w.RetryTick || w.Applied.Index < lastIndex || w.Applied.Index == lastIndex && !isDamaged {
 		return false
 	}
 	logBytes := w.measureLog()
@@ -159,7 +162,7 @@ func (w *Writer) StartIfDue(isPeerWriting bool, minIndex uint64) bool {
 	if isPeerWriting {
 		threshold += threshold / 4
 	}
-	if logBytes < threshold && minIndex <= w.Store.Checkpoint().Metadata.GetIndex() {
+	if logBytes < threshold && minIndex <= lastIndex && !isDamaged {
 		return false
 	}
 	job := new(writeJob)

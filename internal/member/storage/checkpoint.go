@@ -48,12 +48,21 @@ func (k *checkpoint) Code(c *wire.Codec) {
 	k.Info.Code(c)
 }
 
-func (k checkpoint) findPart(id PartID) (checkpointFile, bool) {
-	index := slices.IndexFunc(k.Files, func(file checkpointFile) bool { return file.ID == id })
+// checkChecksum takes a stream that has reached its end.
+func (f *checkpointFile) checkChecksum(stream *StreamReader) error {
+	if stream.checksum != f.Checksum {
+		return newCorruptionError("file %q has checksum %x, but the manifest expects %x", f.getFileName(), stream.checksum, f.Checksum)
+	}
+	return nil
+}
+
+func (s *Store) findPart(id PartID) (checkpointFile, bool) {
+	files := s.listIntactFiles()
+	index := slices.IndexFunc(files, func(file checkpointFile) bool { return file.ID == id })
 	if index < 0 || id == (PartID{}) {
 		return checkpointFile{}, false
 	}
-	return k.Files[index], true
+	return files[index], true
 }
 
 // Checkpoint describes the current checkpoint. Its index is zero if there is none.
@@ -70,10 +79,10 @@ func (s *Store) CheckpointBytes() (size int64) {
 	return size
 }
 
-// ListPartBytes returns the size of each part of the current checkpoint.
+// ListPartBytes returns the size of each part of the current checkpoint that has no known damage.
 func (s *Store) ListPartBytes() map[PartID]int64 {
 	partBytes := map[PartID]int64{}
-	for _, file := range s.getCheckpoint().Files {
+	for _, file := range s.listIntactFiles() {
 		partBytes[file.ID] = file.Bytes
 	}
 	delete(partBytes, PartID{})
@@ -124,9 +133,8 @@ func (r *CheckpointReader) Next() ([]byte, error) {
 		} else if !errors.Is(err, io.EOF) {
 			return nil, fmt.Errorf("file %q: %w", expected.getFileName(), err)
 		}
-		if r.stream.checksum != expected.Checksum {
-			return nil, newCorruptionError("file %q has checksum %x, but the manifest expects %x",
-				expected.getFileName(), r.stream.checksum, expected.Checksum)
+		if err := expected.checkChecksum(r.stream); err != nil {
+			return nil, err
 		}
 		if err := closeOnce(&r.file); err != nil {
 			return nil, err

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 )
 
 // syncedFile syncs every write or batch, so that unwritten pages never accumulate ahead of a log sync.
@@ -34,9 +33,7 @@ func (f *syncedFile) syncAbove(unsyncedBytes int64) error {
 	if err := f.file.SyncData(); err != nil {
 		return err
 	}
-	if descriptor := f.file.Fd(); descriptor != vfs.InvalidFd {
-		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // Advice may be refused.
-	}
+	evictPages(f.file)
 	f.syncedSize = f.size
 	return nil
 }
@@ -122,7 +119,7 @@ func (w *CheckpointWriter) StartPart(id PartID) (isStored bool, err error) {
 	if w.failure != nil {
 		return false, w.failure
 	}
-	file, isStored := w.store.getCheckpoint().findPart(id)
+	file, isStored := w.store.findPart(id)
 	if isStored {
 		w.result.Files, w.sharedFiles = append(w.result.Files, file), append(w.sharedFiles, file)
 	} else {

@@ -105,7 +105,8 @@ type Store struct {
 	log          *raftLog
 	hardState    hardState // the log's, or that with a higher commit index
 	checkpoint   checkpoint
-	readerCount  int // of open CheckpointReaders
+	damagedFiles []checkpointFile // may include some of earlier checkpoints
+	readerCount  int              // of open CheckpointReaders
 	installCount uint64
 	hasWitness   bool
 	failure      error

@@ -71,16 +71,11 @@ func (l *Layout) getSpan(index int) tree.Span {
 	return span
 }
 
-// isStored reports whether partBytes has every file of l, which may be nil.
-func (l *Layout) isStored(partBytes map[storage.PartID]int64) bool {
-	if l == nil || len(l.ranges) == 0 {
-		return false
-	}
-	for _, stored := range l.ranges {
-		for _, id := range stored.runs {
-			if _, isStored := partBytes[id]; !isStored {
-				return false
-			}
+// isStored reports whether partBytes has every file of r.
+func (r *storedRange) isStored(partBytes map[storage.PartID]int64) bool {
+	for _, id := range r.runs {
+		if _, isStored := partBytes[id]; !isStored {
+			return false
 		}
 	}
 	return true

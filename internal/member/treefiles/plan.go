@@ -39,18 +39,18 @@ type Plan struct {
 	changes *tree.Changes
 }
 
-// NewPlan plans the checkpoint of snapshot. previous is nil, or the layout of an earlier state. It is used if partBytes,
-// which has the sizes of the current checkpoint's files, covers it. A small tree has ranges of about minRangeBytes.
+// NewPlan plans the checkpoint of snapshot. previous is nil, or the layout of an earlier state. Its ranges are used as far as
+// partBytes, which has the sizes of the current checkpoint's intact files, covers them. A small tree has ranges of about minRangeBytes.
 func NewPlan(previous *Layout, partBytes map[storage.PartID]int64, snapshot *statemachine.Snapshot, minRangeBytes uint64) *Plan {
 	whole := snapshot.Tree
 	if snapshot.Level < statemachine.LevelCapacity {
 		return &Plan{RewrittenBytes: int64(whole.DataBytes())}
 	}
-	p := planner{Plan: &Plan{layout: &Layout{mark: whole.NewMark(snapshot.Version)}}, snapshot: snapshot}
+	p := planner{Plan: &Plan{layout: &Layout{mark: whole.NewMark(snapshot.Version)}}, snapshot: snapshot, partBytes: partBytes}
 	p.maxRangeBytes = max(minRangeBytes, whole.DataBytes()/rangeDivisor, 1)
-	if previous.isStored(partBytes) {
+	if previous != nil && len(previous.ranges) > 0 {
 		p.changes = whole.FindChanges(previous.mark)
-		p.planRanges(previous, partBytes)
+		p.planRanges(previous)
 	} else {
 		p.rewriteSpan(tree.Span{})
 	}
@@ -63,19 +63,22 @@ func NewPlan(previous *Layout, partBytes map[storage.PartID]int64, snapshot *sta
 type planner struct {
 	*Plan
 	snapshot      *statemachine.Snapshot
+	partBytes     map[storage.PartID]int64
 	maxRangeBytes uint64
 }
 
 // planRanges drops each empty range, so that a neighbor covers its keys, and divides adjacent rewritten ones anew.
-func (p *planner) planRanges(previous *Layout, partBytes map[storage.PartID]int64) {
+func (p *planner) planRanges(previous *Layout) {
 	ranges, actions := slices.Clone(previous.ranges), make([]action, len(previous.ranges))
 	for index := range ranges {
 		span := previous.getSpan(index)
 		ranges[index].size = measureRange(p.snapshot.Tree, span)
 		switch {
+		case !ranges[index].isStored(p.partBytes):
+			actions[index] = actionRewrite
 		// Without a put, the entries are a subset of the stored ones.
 		case ranges[index].size == previous.ranges[index].size && !p.snapshot.Tree.HasPut(span, p.changes):
-		case p.changes.HasDeletions && !p.needsRewrite(&ranges[index], partBytes):
+		case p.changes.HasDeletions && !p.needsRewrite(&ranges[index]):
 			actions[index] = actionAppend
 		default:
 			actions[index] = actionRewrite
@@ -98,10 +101,10 @@ func (p *planner) planRanges(previous *Layout, partBytes map[storage.PartID]int6
 }
 
 // needsRewrite bounds the size and the number of the files of stored, in proportion to its data.
-func (p *planner) needsRewrite(stored *storedRange, partBytes map[storage.PartID]int64) bool {
-	baseBytes, changeBytes := partBytes[stored.runs[0]], int64(0)
+func (p *planner) needsRewrite(stored *storedRange) bool {
+	baseBytes, changeBytes := p.partBytes[stored.runs[0]], int64(0)
 	for _, id := range stored.runs[1:] {
-		changeBytes += max(partBytes[id], baseBytes/runDivisor)
+		changeBytes += max(p.partBytes[id], baseBytes/runDivisor)
 	}
 	// The limit is 0.5 to 1.25 times the base, by its pseudorandom ID. So uniform writes do not make all ranges due at once.
 	maxChangeBytes := baseBytes/2 + baseBytes*3/4*int64(stored.runs[0][0])/256
@@ -130,6 +133,10 @@ func (p *planner) addRange(added storedRange, chosen action) {
 	if chosen != actionKeep {
 		root := p.snapshot.Tree.Root()
 		id := sha256.Sum256(binary.AppendUvarint(binary.AppendUvarint(root[:], p.snapshot.Index), uint64(len(p.actions))))
+		// A repair may be at the index of the current checkpoint.
+		for p.partBytes[id] != 0 {
+			id = sha256.Sum256(id[:])
+		}
 		added.runs = append(slices.Clip(added.runs), id)
 	}
 	p.layout.ranges, p.actions = append(p.layout.ranges, added), append(p.actions, chosen)
