@@ -14,6 +14,7 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/event/simulated"
+	"holloway.example/rootcast/internal/platform/transport"
 )
 
 func listEndpoints(names ...string) (endpoints []event.Endpoint) {
@@ -161,5 +162,30 @@ func TestListWaitsCoversAllMembersAndOmitsEndedWaits(t *testing.T) {
 		if actual := describeRows(reply.Keys); err != nil || actual != test.expected || reply.IsFinal != test.isFinal {
 			t.Errorf("the waits are %q with IsFinal %t and error %v, expected %+v", actual, reply.IsFinal, err, test)
 		}
+	}
+}
+
+func TestRevokedUserCannotListTheNextUsersWaits(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("leaf", broker.Config{FilterGrants: true, AnnounceDelay: transport.Delay{Base: 2 * time.Second}}, "member")
+	w.startBroker("other", broker.Config{}, "member")
+	member.setGrants(writableGrant)
+	c, waiter := w.connectUser(), w.connect("other")
+	listWaits := func() (string, error) {
+		var reply wire.UsageReport
+		err := c.receive(c.send(&wire.ListWaits{Timeout: testTimeout, Prefix: "own/"}), &reply)
+		return describeRows(reply.Keys), err
+	}
+	waiter.send(&wire.WaitKey{Timeout: time.Minute, Key: []byte("own/first")})
+	w.Run(10 * time.Millisecond)
+	if rows, err := listWaits(); err != nil || rows != "own/first=1@other/1" {
+		t.Fatalf("a granted user got the waits %q and error %v", rows, err)
+	}
+	member.setGrants()
+	waiter.send(&wire.WaitKey{Timeout: time.Minute, Key: []byte("own/private")})
+	w.Run(10 * time.Millisecond)
+	if rows, err := listWaits(); kv.CodeOf(err) != kv.CodePermissionDenied {
+		t.Errorf("a revoked user got the waits %q and error %v", rows, err)
 	}
 }

@@ -156,6 +156,16 @@ func (s *Server) serveListWaits(r *Request, message *wire.ListWaits) {
 	if s.broker == nil {
 		r.Fail(kv.Errorf(kv.CodeInvalidArgument, "only a broker lists awaited keys"))
 	} else if r.proceed(kv.CheckLimit("prefix size in bytes", len(message.Prefix), kv.MaxKeyBytes)) {
-		s.broker.ListWaits(message, forwardReply[*wire.UsageReport](r))
+		done := forwardReply[*wire.UsageReport](r)
+		s.broker.ListWaits(message, func(report *wire.UsageReport, err error) {
+			if err != nil || r.isFinished || r.connection.account == nil {
+				done(report, err)
+				return
+			}
+			// The report has no version, and no announcement has preceded it. A policy that is as new fails r if its grant has ended.
+			kept := *report
+			r.enterStage(stageConfirmation)
+			s.access.refreshPolicy(r.deadline, func(err error) { done(&kept, err) })
+		})
 	}
 }
