@@ -11,12 +11,16 @@ import (
 	"holloway.example/rootcast/internal/server"
 )
 
-func (w *testWorld) reconfigureBroker(b *broker.Broker, config broker.Config, parents ...string) {
+func (w *testWorld) buildConfig(config broker.Config, parents ...string) broker.Config {
 	for _, parent := range parents {
 		config.Parents = append(config.Parents, event.Endpoint{Name: parent, Address: parent, Service: event.ServiceStore})
 	}
 	config.Random, config.Server.Logger = w.Random, discardLogger
-	b.Reconfigure(config)
+	return config
+}
+
+func (w *testWorld) reconfigureBroker(b *broker.Broker, config broker.Config, parents ...string) {
+	b.Reconfigure(w.buildConfig(config, parents...))
 	w.Run(time.Second)
 }
 

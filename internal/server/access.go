@@ -47,6 +47,8 @@ type authorizer struct {
 	subscriber   UserSubscriber
 	helloTimes   map[uint32]time.Duration
 	onNewAccount func()
+	// isPolicyPartial is set while the policy may lack the grants of other users than those.
+	isPolicyPartial *bool
 }
 
 func newAuthorizer(loop event.Loop, head *Head, connections *connectionSet, confirmer *confirmer, ownerUID uint32) *authorizer {
@@ -118,11 +120,9 @@ func (a *authorizer) admitUser(c *connection, actingUser uint32, welcome func())
 		welcome()
 	case user == kv.UnmappedUser:
 		return kv.Errorf(kv.CodePermissionDenied, "the client's user has no ID in the broker's user namespace")
-	case a.head.Policy.GetAccess(user).HasGrants():
-		a.subscribeUser(user)
+	case a.subscribeUser(user) && a.head.Policy.GetAccess(user).HasGrants():
 		admit(nil)
 	default:
-		a.subscribeUser(user)
 		a.awaitGrants(user, admit)
 	}
 	return nil
@@ -185,7 +185,7 @@ func (a *authorizer) closeRevokedConnection(c *connection) {
 		}
 	}
 	a.connections.remove(c)
-	a.refreshPolicy(a.loop.Now()+helloTimeout, func(err error) {
+	a.awaitGrants(c.account.user, func(err error) {
 		if denial := a.head.Policy.GetAccess(c.account.user).CheckAnyRead(); err == nil && denial != nil {
 			reason = denial
 		}

@@ -113,7 +113,7 @@ func (a *announcer) announceNewHead(c *connection) {
 }
 
 func (a *announcer) sendNewHead(c *connection) {
-	if c.isSubscribed && c.announcedVersion < a.head.Version() {
+	if c.isSubscribed && c.needsAnnouncement(a.head.Version()) {
 		a.announce(c)
 	} else if !c.isSubscribed {
 		a.sendNewPolicy(c)

@@ -28,6 +28,7 @@ type connection struct {
 	revision uint32
 	// announcedVersion is the version that a subscriber has once it has read what was sent.
 	announcedVersion      uint64
+	isAhead               bool       // announcedVersion was above the head at the last needsAnnouncement
 	filter                *keyFilter // nil unless the subscriber asked for one
 	hasPolicySubscription bool
 	isStandby             bool

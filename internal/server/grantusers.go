@@ -22,16 +22,17 @@ type UserSubscriber interface {
 	SubscribeUsers(users []uint32)
 }
 
-// subscribeUser is called for each Hello of a restricted user.
-func (a *authorizer) subscribeUser(user uint32) {
+// subscribeUser is called for each Hello of a restricted user. It reports whether the user's grants in the policy
+// will stay there. Those of a user who was dropped may be about to leave, which would look like a revocation.
+func (a *authorizer) subscribeUser(user uint32) (isCovered bool) {
 	if a.subscriber == nil {
-		return
+		return true
 	}
 	now := a.loop.Now()
 	_, isSubscribed := a.helloTimes[user]
 	a.helloTimes[user] = now
 	if isSubscribed {
-		return
+		return true
 	}
 	isWaiting := map[uint32]bool{user: true}
 	for _, waiting := range a.admissions {
@@ -42,9 +43,10 @@ func (a *authorizer) subscribeUser(user uint32) {
 		return !isWaiting[other] && (known == nil || known.accountConnectionCount == 0 && now-helloTime >= idleUserTimeout)
 	})
 	a.subscriber.SubscribeUsers(slices.Sorted(maps.Keys(a.helloTimes)))
+	return !*a.isPolicyPartial
 }
 
-// admission is a connection that waits for its user's grants, or else for the latest policy.
+// admission is a connection that waits for its user's grants, or else for the latest policy. The user stays subscribed meanwhile.
 type admission struct {
 	user   uint32
 	finish func(error)
@@ -70,6 +72,14 @@ func (a *authorizer) admitGrantedUsers() {
 			a.loop.Defer(func() { waiting.finish(nil) })
 		}
 	}
+}
+
+// needsAnnouncement reports whether a subscriber lacks the head or its policy. A child ignores the policy
+// of a parent that is behind it, so a head that only reaches the child's version needs an announcement too.
+func (c *connection) needsAnnouncement(headVersion uint64) bool {
+	wasAhead := c.isAhead
+	c.isAhead = c.announcedVersion > headVersion
+	return c.announcedVersion < headVersion || wasAhead && !c.isAhead
 }
 
 // filterDelta removes the grants that the connection did not ask for.

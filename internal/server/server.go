@@ -88,6 +88,8 @@ type Server struct {
 	counters Counters
 	usage    usageTable
 	roster   *wire.Roster // may be nil
+	// hasPartialSource is the configured Options.HasPartialPolicy. That of options describes the head's policy.
+	hasPartialSource bool
 
 	memory       *memoryLedger
 	sender       *sender
@@ -116,6 +118,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	head := &Head{Policy: &kv.Policy{}}
 	broker, _ := backend.(BrokerBackend)
 	s := &Server{Head: head, Background: event.NewBackgroundQueue(loop), loop: loop, backend: backend, broker: broker, options: options}
+	s.hasPartialSource = options.HasPartialPolicy
 	options.Group.servers = append(options.Group.servers, s)
 	s.memory = &memoryLedger{memoryBudget: cmp.Or(options.Memory, budget.New(nil)), limitBytes: cmp.Or(options.PendingBytes, DefaultPendingBytes)}
 	s.Waiters = newWaiterTable(head, s.memory)
@@ -145,6 +148,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.fences = newFenceTable(s.requests, s.commits, s.arrivalSets)
 	s.renewals = newRenewalMerger(loop, backend.Renew)
 	s.watches = newWatchTable(loop, head, s.memory, s.Waiters, s.Background, broker, backend.Watch)
+	s.access.isPolicyPartial = &s.options.HasPartialPolicy
 	s.access.subscriber, _ = backend.(UserSubscriber)
 	s.access.onNewAccount = s.watches.updateGrantBoundaries
 	s.surveys = &surveyTable{loop: loop, head: head, connections: s.connections}
@@ -194,6 +198,7 @@ func (s *Server) Advance(head Snapshot, logIndex uint64, changes *wire.Changes) 
 
 // SetPolicy adopts the policy of the head that the next Advance or SetStore is given, or of the current one.
 func (s *Server) SetPolicy(policy *kv.Policy) {
+	s.options.HasPartialPolicy = s.hasPartialSource
 	if previous := s.Head.Policy; policy != previous {
 		s.Head.Policy = policy
 		s.access.enforcePolicy(previous)
@@ -202,7 +207,7 @@ func (s *Server) SetPolicy(policy *kv.Policy) {
 }
 
 // Reconfigure adopts PendingBytes, HasPartialChanges and HasPartialPolicy of options, for a broker whose role has changed.
-// It closes the connections of child brokers, and keeps those of clients.
+// It closes the connections of child brokers, and keeps those of clients. A partial policy stays so until the next SetPolicy.
 func (s *Server) Reconfigure(options Options) {
 	for _, c := range slices.Clone(s.connections.open) {
 		if c.isBroker() {
@@ -210,7 +215,7 @@ func (s *Server) Reconfigure(options Options) {
 		}
 	}
 	s.announcer.changes.reset()
-	s.options.HasPartialPolicy = options.HasPartialPolicy
+	s.hasPartialSource, s.options.HasPartialPolicy = options.HasPartialPolicy, s.options.HasPartialPolicy || options.HasPartialPolicy
 	s.options.HasPartialChanges, s.memory.limitBytes = options.HasPartialChanges, cmp.Or(options.PendingBytes, DefaultPendingBytes)
 }
 
