@@ -16,6 +16,8 @@ const (
 	terminationTimeout = 5 * time.Second
 	// leaseMargin is the time from a programLease's deadline until the store may expire it. SIGKILL has 2 s to take effect.
 	leaseMargin = terminationTimeout + 2*time.Second
+	// watchdogDelay is the time from that deadline until the kernel kills a supervisor that has not begun to send SIGKILL.
+	watchdogDelay = terminationTimeout + time.Second
 )
 
 // programLease is the lease of "lease run". Its own Lease is closed before the program starts, since that would renew too late for deadline.

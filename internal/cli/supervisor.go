@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -69,8 +70,18 @@ func superviseProgram(argv []string, control controlSocket) (exit proctree.Exit,
 	if err != nil || time.Until(deadline) <= 0 {
 		return exit, errors.Join(err, fmt.Errorf("program %q was not started, because it may have no lease", argv[0]))
 	}
+	watchdog, err := tree.NewWatchdog()
+	if err != nil {
+		return exit, err
+	}
 	termination := newTermination()
-	termination.setDeadline(deadline)
+	// A supervisor that is running ends the tree more completely than the watchdog.
+	defer context.AfterFunc(termination.killed, watchdog.Stop)()
+	setDeadline := func(deadline time.Time) {
+		watchdog.SetDeadline(deadline.Add(watchdogDelay))
+		termination.setDeadline(deadline)
+	}
+	setDeadline(deadline)
 	program := exec.Command(argv[0], argv[1:]...)
 	program.Stdin, program.Stdout, program.Stderr = os.Stdin, os.Stdout, os.Stderr
 	// Pdeathsig is sent when the thread that started the program ends.
@@ -83,7 +94,7 @@ func superviseProgram(argv []string, control controlSocket) (exit proctree.Exit,
 		return exit, err
 	}
 	var isPreempted atomic.Bool
-	go applyCommands(control, tree, termination, &isPreempted)
+	go applyCommands(control, tree, termination, setDeadline, &isPreempted)
 	// The wait has its own goroutine, because its warning can block on standard error.
 	programExit := make(chan proctree.Exit, 1)
 	go func() {
@@ -110,7 +121,7 @@ func superviseProgram(argv []string, control controlSocket) (exit proctree.Exit,
 }
 
 // applyCommands returns when "lease run" has ended.
-func applyCommands(control controlSocket, tree *proctree.Tree, termination *termination, isPreempted *atomic.Bool) {
+func applyCommands(control controlSocket, tree *proctree.Tree, termination *termination, setDeadline func(time.Time), isPreempted *atomic.Bool) {
 	for {
 		number, deadline, err := control.receiveCommand()
 		if err != nil {
@@ -119,7 +130,7 @@ func applyCommands(control controlSocket, tree *proctree.Tree, termination *term
 		}
 		switch number {
 		case 0:
-			termination.setDeadline(deadline)
+			setDeadline(deadline)
 		case syscall.SIGUSR1, syscall.SIGUSR2:
 			tree.SignalPrograms(number)
 		case syscall.SIGTERM:

@@ -235,3 +235,9 @@ func checkInvalidExec(f *fixture) {
 		f.startProgram(1, append([]string{"rootcast", "exec"}, strings.Fields(arguments)...)...).requireExit(2, expected)
 	}
 }
+
+func TestRanksDoNotInheritSchedulersPMIx(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
+	f.startProgram(1, "env", "PMIX_SERVER_URI41=scheduler", "rootcast", "exec", "-n", "1", "--pmix-helper=",
+		"sh", "-c", `echo "version $MPIR_CVAR_PMI_VERSION, server ${PMIX_SERVER_URI41-none};"`).requireExit(0, "version 1, server none;")
+}

@@ -47,6 +47,24 @@ func TestLeaseRunEndsBeforeItsLease(t *testing.T) {
 			holder.sendSignal(syscall.SIGCONT)
 			holder.requireExit(2, "lease may have expired")
 		},
+		// Slurm suspends a job in this way.
+		"all processes stopped": func(f *fixture) {
+			holder, supervisorPID, descendants := f.startLockHolder(1)
+			descriptorPattern := fmt.Sprintf("/proc/%d/fd/*", supervisorPID)
+			initial, _ := filepath.Glob(descriptorPattern)
+			requireNoError(f.T, syscall.Kill(supervisorPID, syscall.SIGTSTP))
+			waitUntil(f.Ctx, f.T, func() error {
+				if current, _ := filepath.Glob(descriptorPattern); len(current) < len(initial)+2*(len(descendants)+1) {
+					return errors.New("the supervisor has no guard of some processes")
+				}
+				return nil
+			})
+			holder.sendSignal(syscall.SIGSTOP)
+			requireNoError(f.T, syscall.Kill(supervisorPID, syscall.SIGSTOP))
+			f.requireExitBeforeKeyDeletion(descendants)
+			holder.sendSignal(syscall.SIGCONT)
+			holder.requireExit(2, "lease may have expired")
+		},
 		"group killed": func(f *fixture) {
 			holder, _, descendants := f.startLockHolder(1)
 			holder.sendSignal(syscall.SIGKILL)

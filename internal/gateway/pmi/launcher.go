@@ -108,7 +108,7 @@ type launcher struct {
 	// pmix is nil if PMIx is not served.
 	pmix *pmixServer
 	// guards has capacity for one guard of each rank.
-	guards chan groupGuard
+	guards chan proctree.Guard
 
 	// job ends at the first failure, which is its cause.
 	job  context.Context
@@ -170,7 +170,7 @@ func Run(ctx context.Context, storeClient *client.Client, session *client.Sessio
 			l.pmix = l.newPMIxServer(helper)
 		}
 	}
-	l.guards = make(chan groupGuard, l.rankCount)
+	l.guards = make(chan proctree.Guard, l.rankCount)
 	l.job, l.fail = context.WithCancelCause(ctx)
 	l.running, l.stopRunning = context.WithCancelCause(l.job)
 	defer l.fail(nil)
@@ -212,7 +212,7 @@ func (l *launcher) waitForProcesses() {
 	l.ranks.Wait()
 	close(l.guards)
 	for guard := range l.guards {
-		guard.close()
+		guard.Close()
 	}
 }
 

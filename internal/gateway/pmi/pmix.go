@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -283,19 +282,15 @@ func (s *pmixServer) checkConnectionCount(exitedRank int) error {
 	return nil
 }
 
-// buildEnvironment returns the launcher's environment with the variables that a rank needs for PMIx. The last value of a name applies.
-func (s *pmixServer) buildEnvironment(rank int) []string {
+// buildEnvironment returns inherited with the variables that a rank needs for PMIx. The last value of a name applies.
+func (s *pmixServer) buildEnvironment(rank int, inherited []string) []string {
 	// Open MPI 4 uses PMIx only under the launchers that it detects, so these turn the detection off.
 	defaults := []string{"OMPI_MCA_schizo=ompi", "OMPI_MCA_ess=pmi", "OMPI_MCA_pmix=^s1,s2,cray,flux,isolated"}
 	// This overrides parameter files, so that checkAsyncModex can find the mode in a program's environment.
 	defaults = append(defaults, asyncModexVariable+"=0")
-	// MPICH 5 aborts if it finds the variables of both protocols and is not told which to use.
-	defaults = append(defaults, "MPIR_CVAR_PMI_VERSION=1")
 	// In /dev/shm itself, these files would outlast a killed rank, and collide between two launchers on one host.
 	for _, component := range []string{"btl_sm", "btl_vader", "osc_sm", "osc_rdma", "osc_ucx"} {
 		defaults = append(defaults, "OMPI_MCA_"+component+"_backing_directory="+s.helper.directory)
 	}
-	// A client prefers the address of the newest protocol, which may be that of the scheduler's own PMIx server.
-	inherited := slices.DeleteFunc(slices.Clone(s.Environment), func(variable string) bool { return strings.HasPrefix(variable, "PMIX_SERVER_URI") })
 	return slices.Concat(defaults, inherited, s.findLocalRank(rank).variables)
 }

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -33,7 +34,7 @@ func (l *launcher) runRank(rank int) error {
 	if err != nil {
 		return fmt.Errorf("start rank %d: %w", rank, err)
 	}
-	if guard, err := newGroupGuard(pid); err != nil {
+	if guard, err := proctree.NewGuard(-pid); err != nil {
 		l.fail(fmt.Errorf("guard the process group of rank %d: %w", rank, err))
 	} else {
 		// The guard outlasts the rank, which may be a script that SIGTERM ends while its child writes a checkpoint.
@@ -82,9 +83,12 @@ func (l *launcher) buildCommand(rank int, socket *os.File) *exec.Cmd {
 	if rank == 0 {
 		command.Stdin = l.Stdin
 	}
-	command.Env = slices.Clone(l.Environment)
+	// A client prefers the address of the newest protocol, which may be that of the scheduler's own PMIx server.
+	inherited := slices.DeleteFunc(slices.Clone(l.Environment), func(variable string) bool { return strings.HasPrefix(variable, "PMIX_SERVER_URI") })
+	// MPICH 5 aborts if it finds the variables of both protocols and is not told which to use. The last value of a name applies.
+	command.Env = append([]string{"MPIR_CVAR_PMI_VERSION=1"}, inherited...)
 	if l.pmix != nil {
-		command.Env = l.pmix.buildEnvironment(rank)
+		command.Env = l.pmix.buildEnvironment(rank, command.Env)
 	} else if l.Layout.size > 1 {
 		command.Env = append(command.Env, openMPIRefusal)
 	}
