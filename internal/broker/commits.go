@@ -79,7 +79,7 @@ type forwardedCommit struct {
 	mayHedgeApply, isHedgeOpen bool
 	// finishRefusal is set while the first call's refusal waits for the hedge.
 	finishRefusal func()
-	// withdraw is nil unless the commit is large.
+	// withdraw is nil unless the commit is large or merged.
 	withdraw func()
 	// commitAttempt is the newest attempt. Its done is nil once it was called.
 	commitAttempt
@@ -230,7 +230,7 @@ func (t *commitTable) Commit(message *wire.Commit, done func(*wire.CommitReply, 
 		t.hedgeableBytes -= len(forwarded.body)
 		forwarded.body = nil
 	})
-	if len(message.Body) > wire.MaxSmallCommitBytes {
+	if len(message.Body) > wire.MaxSmallCommitBytes || wire.IsMergedBody(message.Body) {
 		forwarded.withdraw = forwarded.buildWithdrawal()
 	}
 	return forwarded.withdraw

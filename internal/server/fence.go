@@ -14,6 +14,7 @@ const maxMergedPartBytes = wire.MaxSmallCommitBytes - kv.MaxKeyBytes - 128
 // fence is a wire.Fence whose body is a part of a merged commit.
 type fence struct {
 	request    *Request
+	body       []byte
 	rank, size uint32
 	ticket     uint64
 	// sinceVersion is wire.Fence.SinceVersion.
@@ -29,11 +30,10 @@ type fenceKey struct {
 
 // fenceGroup collects the parts of one barrier and user. It sends them when they fill a merged commit, or when it has no open one.
 type fenceGroup struct {
-	key fenceKey
-	// parts holds the bodies of unsent.
-	parts     []byte
-	unsent    []fence
-	openCount int
+	key    fenceKey
+	unsent []fence
+	// unsentBytes bounds the encoding of their bodies.
+	unsentBytes, openCount int
 	// isScheduled is set while the group is in fenceTable.scheduled.
 	isScheduled bool
 }
@@ -46,11 +46,12 @@ type fenceTable struct {
 	// mergerID is wire.Welcome.MergerID.
 	mergerID, lastSequence uint64
 	// origin has the requests of the merged commits, so that they are paced and timed like those of a client.
-	origin    *connection
-	groups    map[fenceKey]*fenceGroup
-	scheduled []*fenceGroup
-	throttle  throttle
-	codec     wire.Codec
+	origin      *connection
+	groups      map[fenceKey]*fenceGroup
+	scheduled   []*fenceGroup
+	throttle    throttle
+	codec       wire.Codec
+	joinedParts []byte // scratch space
 }
 
 func newFenceTable(requests *requestTable, commits *committer, arrivalSets *arrivalSetTable) *fenceTable {
@@ -73,9 +74,9 @@ func newFenceTable(requests *requestTable, commits *committer, arrivalSets *arri
 func (t *fenceTable) reset() {
 	for _, group := range t.groups {
 		for _, unsent := range group.unsent {
-			unsent.request.Release()
+			unsent.release()
 		}
-		group.parts, group.unsent = nil, nil
+		group.unsent, group.unsentBytes = nil, 0
 	}
 	for len(t.origin.requests) > 0 {
 		t.origin.requests[0].Fail(ErrWithdrawn)
@@ -132,16 +133,18 @@ func (t *fenceTable) addPart(r *Request, message *wire.Fence) *fenceGroup {
 		group = &fenceGroup{key: key}
 		t.groups[key] = group
 	}
-	if len(group.parts)+binary.MaxVarintLen32+len(body) > maxMergedPartBytes {
+	partBytes := binary.MaxVarintLen16 + len(body)
+	if group.unsentBytes+partBytes > maxMergedPartBytes {
 		t.sendParts(group)
 		t.groups[key] = group // A failure may have removed it.
 	}
 	added := fence{
-		request: r, rank: message.Rank, size: message.Size, ticket: message.Ticket, sinceVersion: message.SinceVersion,
+		request: r, body: body, rank: message.Rank, size: message.Size, ticket: message.Ticket, sinceVersion: message.SinceVersion,
 		arrivalDeadline: r.deadline - message.GetTimeout()*3/5,
 	}
 	r.retain()
-	group.parts, group.unsent = append(binary.AppendUvarint(group.parts, uint64(len(body))), body...), append(group.unsent, added)
+	r.enterStage(stageQueue)
+	group.unsent, group.unsentBytes = append(group.unsent, added), group.unsentBytes+partBytes
 	t.scheduleIfIdle(group)
 	return group
 }
@@ -161,29 +164,22 @@ func (t *fenceTable) scheduleGroup(group *fenceGroup) {
 
 // sendParts starts the group's next merged commit, or removes the group if it has none.
 func (t *fenceTable) sendParts(group *fenceGroup) {
-	sent := group.unsent
-	if len(sent) == 0 {
+	parts := dropFinishedFences(group.unsent)
+	group.unsent, group.unsentBytes = nil, 0
+	if len(parts) == 0 {
 		if group.openCount == 0 {
 			delete(t.groups, group.key)
 		}
 		return
 	}
 	t.lastSequence++
-	body := wire.CommitBody{
-		ID: wire.NewGroupID(wire.ComputeMergeGroup(t.mergerID, group.key.name), t.lastSequence), RecentIndex: t.requests.head.logIndex,
-		Txn: wire.NewMergedTxn(group.key.name, group.parts), User: group.key.user,
-	}
-	body.ID.MarkJobSize(len(group.parts) / len(sent) * int(sent[0].size))
-	message := &wire.Commit{Timeout: wire.MaxFenceTimeout, Body: t.codec.Append(make([]byte, 0, len(group.parts)+len(group.key.name)+64), &body)}
-	group.parts, group.unsent = group.parts[:0], nil
 	group.openCount++
-	r := t.requests.add(t.origin, t.lastSequence, message, 0) // The parts are charged for the body.
-	r.receiveReply = func(reply wire.Message) {
+	merged := &mergedCommit{table: t, key: group.key, id: wire.NewGroupID(wire.ComputeMergeGroup(t.mergerID, group.key.name), t.lastSequence), parts: parts}
+	merged.submit(func(reply wire.Message) {
 		group.openCount--
 		t.scheduleIfIdle(group)
-		t.finishParts(group.key.name, sent, reply)
-	}
-	t.commits.submitCommit(r, message)
+		t.finishParts(group.key.name, merged.parts, reply)
+	})
 }
 
 // finishParts takes the wire.CommitReply or wire.Error of the merged commit of sent.
@@ -200,6 +196,7 @@ func (t *fenceTable) finishParts(name string, sent []fence, message wire.Message
 	}
 	for index, part := range sent {
 		r := part.request
+		r.withdraw = nil
 		switch {
 		case !isApplied:
 			r.reply(message)

@@ -48,7 +48,7 @@ type Request struct {
 	watcher *watcher
 	// check is set once a restricted user's request was authorized, and is repeated when the policy changes.
 	check accessCheck
-	// withdraw is set while the backend's call of a large commit is open.
+	// withdraw is set while the backend's call of a large or merged commit is open, and while a fence is a part of a merged commit.
 	withdraw func()
 	// receiveReply is set for a request of the server itself, and takes the reply or error in place of the connection.
 	receiveReply func(wire.Message)
@@ -222,7 +222,7 @@ func (r *Request) describeTimeout() error {
 		// Nothing was forwarded yet, so the error is retryable for a commit too.
 		return r.describeReadTimeout()
 	}
-	if r.stage == stageQueue && r.messageType == wire.TypeCommit {
+	if r.stage == stageQueue && (r.messageType == wire.TypeCommit || r.messageType == wire.TypeFence) {
 		return kv.Errorf(kv.CodeUnavailable, "the commit timed out at a broker behind others, and was not sent")
 	}
 	switch r.messageType {

@@ -182,7 +182,7 @@ func (m *Arrive) Validate() error {
 }
 
 // Withdraw has the request ID of an Arrive, a Commit, a Fence or a Watch, and no reply of its own. An unanswered Arrive gets BarrierTimedOut.
-// An unanswered Commit gets CodeOutcomeUnknown, and a large one is dropped if it is in no log.
+// An unanswered Commit gets CodeOutcomeUnknown, and a large or merged one is dropped if it is in no log.
 // An unanswered Watch is answered as at its timeout. A server below RevisionCapacity ignores its Withdraw.
 type Withdraw struct{}
 
