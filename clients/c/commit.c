@@ -15,6 +15,7 @@ struct commit {
   rootcast_result *keys;   // that of rootcast_commit_with_keys
   struct buffer body;
   uint64_t body_store; // zero if the next attempt needs a new body
+  uint64_t body_group; // zero unless body is that of a part
   bool is_uncertain, has_outcome;
   rootcast_status outcome;
   // barrier is set for the writes of a fence, whose retry may get a reply without results.
@@ -206,8 +207,8 @@ static void handle_commit_reply(struct request *request, struct commit *commit) 
 static void send_commit(struct request *request, struct commit *commit) {
   const struct connection *connection = request->connection;
   uint64_t merge_group = commit->is_mergeable && !commit->is_uncertain ? compute_merge_group(commit->barrier, connection) : 0;
-  // The ID of a part names its broker, so each attempt takes a new one.
-  if (connection->store != commit->body_store || merge_group != 0) {
+  // The ID of a part names its group, so another group takes a new body.
+  if (connection->store != commit->body_store || (merge_group != 0 && merge_group != commit->body_group)) {
     if (commit->is_uncertain) {
       request->status = set_error(ROOTCAST_WRONG_STORE,
                                   "the commit was sent to store %016" PRIx64 ", and the broker now serves store %016" PRIx64,
@@ -216,6 +217,7 @@ static void send_commit(struct request *request, struct commit *commit) {
     }
     encode_body(request->call->session, &commit->body, commit->txn, connection->log_index, merge_group);
     commit->body_store = connection->store;
+    commit->body_group = merge_group;
   }
   if (merge_group != 0) request->timeout = limit_timeout(request, MAX_FENCE_TIMEOUT);
   struct buffer *frame = merge_group != 0 ? begin_frame(request, TYPE_FENCE, TYPE_FENCE_REPLY)

@@ -227,6 +227,7 @@ func (c *Commit) checkReply(connection *Connection) error {
 	if !isValid {
 		return connection.rejectReply(fmt.Errorf("%w: commit reply does not match the transaction", wire.ErrMalformed))
 	}
+	raiseTo(&connection.headVersion, reply.Version)
 	connection.RecordLogIndex(reply.LogIndex, c.attemptStartTime)
 	if reply.Result == kv.CodeOutcomeUnknown && !c.IsUncertain() {
 		c.bodyStore = 0 // the horizon rule of wire.CommitReply

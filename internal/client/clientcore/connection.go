@@ -37,7 +37,7 @@ type Connection struct {
 	Store    kv.StoreID // zero if the broker has no root
 	Revision uint32     // wire.Welcome.Revision
 	mergerID uint64     // wire.Welcome.MergerID
-	// headVersion and logIndex are the highest values that the broker has reported.
+	// headVersion and logIndex are the highest values that the broker has reported. They advance together, since a fence needs both to be recent.
 	headVersion, logIndex atomic.Uint64
 	// logIndexTime is when logIndex was reported, in Unix seconds, which also advance while the machine is suspended.
 	logIndexTime atomic.Int64
@@ -51,9 +51,10 @@ func (c *Connection) RecordLogIndex(index uint64, reportTime time.Time) {
 	}
 }
 
-// CopyLogIndex takes the log index of source, unless that serves another store.
+// CopyLogIndex takes the log index and the version of source, unless that serves another store.
 func (c *Connection) CopyLogIndex(source *Connection) {
 	if reportTime := time.Unix(source.logIndexTime.Load(), 0); source.Store == c.Store {
+		raiseTo(&c.headVersion, source.headVersion.Load())
 		c.RecordLogIndex(source.logIndex.Load(), reportTime)
 	}
 }

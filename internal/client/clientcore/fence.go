@@ -64,7 +64,7 @@ func (f *Fence) GetCommit() *Commit { return f.commit }
 
 // CanMerge reports whether the next attempt on connection is a wire.Fence.
 func (f *Fence) CanMerge(connection *Connection) bool {
-	return f.isMergeable && connection.mergerID != 0
+	return f.isMergeable && !f.commit.IsUncertain() && connection.mergerID != 0
 }
 
 // RunWrites continues until the writes have a result. sendCommit is Commit.SendAttempt or its equivalent. After a
@@ -84,7 +84,17 @@ func (f *Fence) RunWrites(ctx context.Context, sendCommit func(context.Context, 
 	return f.finishWrites(result, err)
 }
 
+// selectGroup returns the merge group at connection. A part's ID names its group, so another group takes a new body.
+func (f *Fence) selectGroup(connection *Connection) uint64 {
+	group := wire.ComputeMergeGroup(connection.mergerID, f.Barrier.key.name)
+	if id := f.commit.Body.ID; !id.IsPart() || id.GetGroup() != group {
+		f.commit.bodyStore = 0
+	}
+	return group
+}
+
 func (f *Fence) sendAttempt(ctx context.Context, connection *Connection) error {
+	f.selectGroup(connection)
 	if _, err := f.commit.refreshLogIndex(ctx, connection); err != nil {
 		return err
 	}
@@ -97,8 +107,7 @@ func (f *Fence) sendAttempt(ctx context.Context, connection *Connection) error {
 // PrepareAttempt sets Request for connection, for which CanMerge is true.
 func (f *Fence) PrepareAttempt(ctx context.Context, connection *Connection) error {
 	b, commit := f.Barrier, f.commit
-	// The ID names the broker, so each attempt takes a new one.
-	commit.bodyStore, commit.mergeGroup = 0, wire.ComputeMergeGroup(connection.mergerID, b.key.name)
+	commit.mergeGroup = f.selectGroup(connection)
 	err := commit.PrepareAttempt(ctx, connection, limitTimeout(ctx, b.session.Client.Now(), wire.MaxFenceTimeout))
 	commit.mergeGroup = 0
 	f.Request = wire.Fence{
@@ -134,7 +143,6 @@ func (f *Fence) finishAttempt(connection *Connection, err error) error {
 	if err != nil || reply.Result != kv.CodeOK {
 		return err
 	}
-	raiseTo(&connection.headVersion, reply.Version)
 	b.Phase, b.round.position, b.wasSent, b.reply = PhaseArrival, reply.Round, true, reply.Arrival
 	if b.ApplyReply(connection) != nil {
 		if b.round, b.Err = b.session.recordRound(b.key, joinedRound{}, b.round); b.Err != nil {
