@@ -57,12 +57,16 @@ its root hash. That needs no cluster and no credentials.`,
 	})
 	isVerifying := command.Flags().Bool("verify", false, "check an existing FILE, and do not contact the cluster")
 	dataDirectory := command.Flags().String("data-dir", "", "read the data directory `DIR` of a stopped member, and do not contact the cluster")
+	witnessDirectory := command.Flags().String("witness-dir", "", "with --data-dir, the member's witness directory `DIR`, unless it is the default or that of the systemd unit")
 	command.MarkFlagsMutuallyExclusive("verify", "data-dir")
 	writeBackup := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if command.Flags().Changed("data-dir") {
-			return backUpDataDirectory(command, *dataDirectory, arguments[0])
-		} else if !*isVerifying {
+		switch {
+		case command.Flags().Changed("data-dir"):
+			return backUpDataDirectory(command, *dataDirectory, *witnessDirectory, arguments[0])
+		case command.Flags().Changed("witness-dir"):
+			return newUsageError(command, "--witness-dir needs --data-dir")
+		case !*isVerifying:
 			return writeBackup(command, arguments)
 		}
 		return readBackupFile(arguments[0], "Verifying", command.ErrOrStderr(), func(reader *backup.Reader) error {
@@ -75,7 +79,7 @@ its root hash. That needs no cluster and no credentials.`,
 	return command
 }
 
-func backUpDataDirectory(command *cobra.Command, dataDirectory, path string) error {
+func backUpDataDirectory(command *cobra.Command, dataDirectory, witnessDirectory, path string) error {
 	catchSIGPIPE()
 	ctx, stop := notifyOnStopSignalOrHangup(command.Context())
 	defer stop()
@@ -88,7 +92,7 @@ func backUpDataDirectory(command *cobra.Command, dataDirectory, path string) err
 		}
 		go func() {
 			var err error
-			token, err = node.BackUpDataDirectory(dataDirectory, output)
+			token, err = node.BackUpDataDirectory(dataDirectory, witnessDirectory, output)
 			result <- err
 		}()
 		select {

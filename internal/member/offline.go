@@ -16,7 +16,13 @@ import (
 type StoredState struct {
 	*statemachine.State
 	Generation uint64
+	MemberName string
+	// CompareWitness is storage.Store.CompareWitness.
+	CompareWitness func(fs vfs.FS, directory string) (isPresent, isMatching bool, err error)
 }
+
+// IncompleteBackupAdvice ends each warning about a data directory that may lack commits.
+const IncompleteBackupAdvice = "so the backup may lack commits that this member acknowledged; restore that of the member with the highest term, and then index"
 
 // ReadDataDirectory returns the state at the end of the log of a stopped member. As in a forced recovery, that
 // includes the entries that the member did not know to be committed, because clients may have had replies to them.
@@ -38,13 +44,16 @@ func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ Stor
 	}
 	// Tokens do not order two logs: a deposed leader's can be the longer one.
 	logger.Info("read the end of the log", "term", disk.Last.Term, "index", disk.Last.Index)
-	const advice = "so the backup may lack commits that this member acknowledged; restore that of the member with the highest term, and then index"
-	if store.HasDroppedFrame() {
-		logger.Warn("the last write of the log is torn or damaged, "+advice, "term", disk.Last.Term, "index", disk.Last.Index)
-	} else if disk.IsDamaged {
-		logger.Warn("the member had not recovered from a lost or rolled-back disk, or its store was replaced, "+advice,
+	switch {
+	case store.HasDroppedFrame() || disk.HasDroppedFrame:
+		logger.Warn("the last write of the log is torn or damaged, "+IncompleteBackupAdvice, "term", disk.Last.Term, "index", disk.Last.Index)
+	case disk.IsDamaged:
+		logger.Warn("the member had not recovered from a lost or rolled-back disk, or its store was replaced, "+IncompleteBackupAdvice,
+			"term", disk.Last.Term, "index", disk.Last.Index)
+	case disk.HaltVersion != 0 || disk.Committed.Compare(disk.Last) > 0:
+		logger.Warn("the store has lost a confirmed commit, which this directory may lack too; the members' logs name a member that holds it, if there is one",
 			"term", disk.Last.Term, "index", disk.Last.Index)
 	}
 	state, err := apply.NewApplier(logger).ReplayWholeLog(store)
-	return StoredState{state, disk.Generation}, err
+	return StoredState{state, disk.Generation, store.Identity().Name, store.CompareWitness}, err
 }

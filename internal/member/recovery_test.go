@@ -147,30 +147,30 @@ func TestDetectedRollbackSurvivesInterruptedStart(t *testing.T) {
 	}
 }
 
-func TestSitePowerLossNeedsOneSpareMember(t *testing.T) {
+func TestSitePowerLossNeedsEveryVoter(t *testing.T) {
 	for _, voterCount := range []int{3, 5} {
 		t.Run(fmt.Sprintf("voters=%d", voterCount), func(t *testing.T) {
 			c := newTestCluster(t, 1, voterCount, 1)
 			c.startAll()
-			first, majority := c.members[0], voterCount/2+1
+			first, last := c.members[0], c.members[voterCount-1]
 			oldDisk := first.copyDisk()
 			first.putMany("key", 100)
 			for _, m := range c.members {
 				m.cutPower()
 			}
 			first.disk = oldDisk
-			for _, m := range c.members[:majority] {
+			for _, m := range c.members[:voterCount-1] {
 				m.start()
 			}
 			c.requireNoServiceFor(10*time.Second, first)
-			if awaited := first.collectStatus().AwaitedMembers; len(awaited) != voterCount-majority {
-				t.Errorf("status awaits %q, expected %d members", awaited, voterCount-majority)
+			if awaited := first.collectStatus().AwaitedMembers; !slices.Equal(awaited, []string{last.name}) {
+				t.Errorf("status awaits %q, expected %s", awaited, last.name)
 			}
-			c.members[majority].start()
+			last.start()
 			startTime := c.world.Now()
 			first.put("after", nil)
 			t.Logf("recovered in %v", c.world.Now()-startTime)
-			for _, m := range c.members[majority+1:] {
+			for _, m := range c.members[voterCount:] {
 				m.start()
 			}
 			c.requireConvergence()

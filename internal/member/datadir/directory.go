@@ -44,6 +44,7 @@ type Opened struct {
 	DiskStatus rejoin.DiskStatus
 	// RecoveryReason says why the disk cannot be trusted, if it cannot.
 	RecoveryReason string
+	Remnant        rejoin.Remnant
 	Applied        apply.State
 	// HasClosedState means that this process has closed the directory, which has lost nothing since.
 	HasClosedState bool
@@ -73,7 +74,8 @@ func (d *Directory) Open() (Opened, error) {
 	if errors.Is(err, storage.ErrEmpty) || isCorrupt {
 		d.Pipeline.Applier.Clear()
 		d.closed = closedState{}
-		return Opened{RecoveryReason: err.Error(), Applied: d.Pipeline.Applier.DescribeState()}, nil
+		remnant := storage.FindRemnant(d.Config.BuildStorageOptions())
+		return Opened{RecoveryReason: err.Error(), Remnant: convertRemnant(remnant), Applied: d.Pipeline.Applier.DescribeState()}, nil
 	} else if err != nil {
 		return Opened{}, err
 	}
@@ -81,10 +83,14 @@ func (d *Directory) Open() (Opened, error) {
 	return opened, nil
 }
 
+func convertRemnant(remnant storage.Remnant) rejoin.Remnant {
+	return rejoin.Remnant{Store: remnant.Store, Committed: rejoin.Position{Term: remnant.Term, Index: remnant.Index}}
+}
+
 func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error) {
 	config, stored := &d.Config, store.Identity()
-	if store.WasRolledBack() {
-		err = recordRollback(config, store)
+	if store.WasRolledBack() || store.HasDroppedFrame() {
+		err = recordEvidence(config, store)
 	} else {
 		// This write shows that a disk that was full has space again.
 		err = store.SetIdentity(stored)
@@ -97,6 +103,7 @@ func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error
 		opened.DiskStatus = rejoin.DiskIntact
 	} else if store.WasRolledBack() {
 		opened.DiskStatus, opened.RecoveryReason = rejoin.DiskRolledBack, "its data directory does not match its witness"
+		opened.Remnant = convertRemnant(storage.ReadWitnessRemnant(config.BuildStorageOptions()))
 	}
 	opened.Disk, err = Describe(store)
 	excludeEarlierReleases(store, &opened.Disk.State)

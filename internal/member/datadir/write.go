@@ -93,26 +93,30 @@ func Describe(store *storage.Store) (rejoin.Disk, error) {
 			return disk, fmt.Errorf("%w: recovery state: %w", storage.ErrCorrupt, err)
 		}
 	}
+	disk.Commit.Term, disk.Commit.Index = store.GetCommittedEntry()
 	lastTerm, err := store.Term(lastIndex)
 	disk.Last = rejoin.Position{Term: lastTerm, Index: lastIndex}
 	return disk, err
 }
 
-// recordRollback copies the evidence of a rollback from the witness to the disk. It precedes
+// recordEvidence persists that Open has found a rollback or dropped a frame, which this write replaces. It precedes
 // the long load of the checkpoint, so that neither a crash nor a reboot during it loses the evidence.
-func recordRollback(config *base.Config, store *storage.Store) error {
+func recordEvidence(config *base.Config, store *storage.Store) error {
 	disk, err := Describe(store)
 	if err != nil {
 		return err
 	}
-	disk.IsDamaged = true
+	if store.HasDroppedFrame() {
+		config.Logger.Warn("dropped the last write of the log, which is torn or damaged", "term", disk.Last.Term, "index", disk.Last.Index)
+	}
+	disk.IsDamaged, disk.HasDroppedFrame = disk.IsDamaged || store.WasRolledBack(), disk.HasDroppedFrame || store.HasDroppedFrame()
 	return store.SetIdentity(buildIdentity(config, disk.State, store.Identity().RaftID))
 }
 
-// discardLog closes store, unless it is nil, and empties the data directory for the store next. It retains the
-// files of a log for the operator, and after a restore or a forced recovery also those that could not be opened.
-func discardLog(config *base.Config, store *storage.Store, next *rejoin.State) error {
-	shouldRetain := next.OriginTerm > 0
+// discardLog closes store, unless it is nil, and empties the data directory for the store of output. It retains the files
+// of a log for the operator. With RetainFiles, or after a restore or a forced recovery, it also retains those that could not be opened.
+func discardLog(config *base.Config, store *storage.Store, output rejoin.Output) error {
+	shouldRetain := output.RetainFiles || output.Save.OriginTerm > 0
 	if store != nil {
 		disk, err := Describe(store)
 		shouldRetain = err != nil || disk.HasLog()
@@ -140,7 +144,7 @@ func excludeEarlierReleases(store *storage.Store, state *rejoin.State) {
 // is a new one or nil after DiscardLog. store may be nil if output has no other write.
 func persistOutput(config *base.Config, store *storage.Store, output rejoin.Output, raftID uint64) (_ *storage.Store, err error) {
 	if output.DiscardLog {
-		if err = discardLog(config, store, output.Save); err != nil || output.Save.Store == 0 {
+		if err = discardLog(config, store, output); err != nil || output.Save.Store == 0 {
 			return nil, err
 		}
 		store, err = storage.Create(config.BuildStorageOptions(), storage.Seed{Identity: buildIdentity(config, *output.Save, raftID)})
@@ -165,7 +169,7 @@ func persistOutput(config *base.Config, store *storage.Store, output rejoin.Outp
 	return store, err
 }
 
-// divergenceMarkerName is an empty file in a data directory whose committed log conflicts with a leader's.
+// divergenceMarkerName is an empty file in a data directory whose state differs from that of other members.
 const divergenceMarkerName = "DIVERGED"
 
 // NewDivergenceError adds the operator's next steps to difference. The member cannot tell which side is
@@ -197,5 +201,5 @@ func checkDivergenceMarker(config *base.Config) error {
 	} else if err != nil {
 		return err
 	}
-	return NewDivergenceError(config, fmt.Sprintf("file %q records that the committed log differs from the leader's", path))
+	return NewDivergenceError(config, fmt.Sprintf("file %q records that the state differs from that of other members", path))
 }

@@ -118,8 +118,8 @@ func (n *Node) handleRaft(inbound *peernet.Inbound, frameType peernet.FrameType,
 	if kind == raftpb.MsgReadIndex && (n.node.BasicStatus().RaftState != raft.StateLeader || !n.confirmer.canReadIndex()) {
 		return nil
 	}
-	n.reporter.checkAppliedEntry(inbound.Peer, message)
-	if n.isReplyToEarlierTerm(message) || n.reporter.isDifferingResponse(inbound.Peer, message) || n.Deferred.Defer(message, n.isApplyBehind()) {
+	if n.detectLostCommit(message) || n.isReplyToEarlierTerm(message) || n.reporter.isDifferingResponse(inbound.Peer, message) ||
+		n.Deferred.Defer(message, n.isApplyBehind()) {
 		return nil
 	}
 	n.stepPeerMessage(message)

@@ -35,8 +35,10 @@ type Options struct {
 	Recovery *rejoin.Machine
 	// OnMembership receives committed memberships, possibly repeatedly.
 	OnMembership func(membership.Set)
-	// OnDivergence means that the applied log conflicts with the leader's.
+	// OnDivergence means that the applied state differs from that of other members.
 	OnDivergence func(error)
+	// OnLostCommit receives the proof that a leader lacks an entry which this member has applied.
+	OnLostCommit func(evidence string)
 	OnFlushed    func()
 }
 
@@ -328,6 +330,9 @@ func (n *Node) finishApply(entries []*raftpb.Entry, messages []*raftpb.Message) 
 
 // offerCheckpoint steps a MsgSnap. Raft either queues an installation, or has no use for it.
 func (n *Node) offerCheckpoint(message *raftpb.Message, members membership.Set) bool {
+	if n.detectLostCommit(message) {
+		return false
+	}
 	n.step(message)
 	n.drainReady()
 	if !n.appender.HasQueuedSnapshot() {

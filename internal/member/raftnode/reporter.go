@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
@@ -94,25 +93,6 @@ func (r *reporter) handleReport(inbound *peernet.Inbound, report *reportMessage)
 	if len(names) >= r.network.Known.CountQuorum() {
 		r.onDivergence(datadir.NewDivergenceError(&r.Config, fmt.Sprintf("state at log index %d differs from that of members %q", index, names)))
 	}
-}
-
-// checkAppliedEntry stops this member if the sender of message has committed another entry at its applied index.
-// Raft would reject that leader's appends forever, so the member would reach no index at which digests are compared.
-func (r *reporter) checkAppliedEntry(sender *peernet.Peer, message *raftpb.Message) {
-	index := message.GetIndex()
-	if message.GetType() != raftpb.MsgApp || index != r.applied.Snapshot.Index ||
-		index > message.GetCommit() || message.GetLogTerm() == r.applied.Term {
-		return
-	}
-	err := datadir.NewDivergenceError(&r.Config, fmt.Sprintf("the committed entry at log index %d has term %d here, and term %d on leader %q",
-		index, r.applied.Term, message.GetLogTerm(), sender.Name))
-	r.Loop.Defer(func() {
-		if r.IsStopped {
-			return
-		}
-		r.Counters.DigestMismatches.Add(1)
-		r.onDivergence(err)
-	})
 }
 
 func (r *reporter) isPeerCheckpointing() bool {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"holloway.example/rootcast/internal/member/recovery/rejoin"
 	"holloway.example/rootcast/internal/model/admin"
 	"holloway.example/rootcast/internal/model/kv"
@@ -60,9 +62,20 @@ func (s *Supervisor) checkForce(status kv.Status, selection rejoin.Selection) er
 		}
 		if err := selection.CheckLogs(s.disk.Durable.DescribeLog(), admin.DescribeLog(member), s.known.FindName(member.Name).RaftID); err != nil {
 			return err
+		} else if s.lacksCommit(member.LogEnd) {
+			return &LearnerAheadError{Name: member.Name, HasConflict: true}
 		}
 	}
 	return nil
+}
+
+// lacksCommit reports whether other has a committed entry of this store that the member's log lacks, although it ends in a later term.
+func (s *Supervisor) lacksCommit(other kv.LogEnd) bool {
+	if other.StoreID != s.disk.Durable.Store.String() || other.CommitIndex == 0 {
+		return false
+	}
+	term, err := s.disk.Store.Term(other.CommitIndex)
+	return errors.Is(err, raft.ErrUnavailable) || err == nil && term != other.CommitTerm
 }
 
 // describeRefusal replaces the Raft IDs in err by names.
@@ -78,9 +91,17 @@ func (s *Supervisor) describeRefusal(err error) error {
 }
 
 // LearnerAheadError refuses a forced recovery that would make a learner discard the most recent log. A learner cannot lead.
-type LearnerAheadError struct{ Name string }
+type LearnerAheadError struct {
+	Name string
+	// HasConflict means instead that the member, which may be a voter, has commits that the most recent log lacks.
+	HasConflict bool
+}
 
 func (e *LearnerAheadError) Error() string {
-	return fmt.Sprintf(`learner %q has a more recent log: stop it, and either restore from "rootcast backup --data-dir" `+
-		"on its machine, or repeat this command and lose the commits that only it holds", e.Name)
+	format := "learner %q has a more recent log"
+	if e.HasConflict {
+		format = "member %q has commits that the most recent log lacks"
+	}
+	return fmt.Sprintf(format, e.Name) + `: stop it, and either restore from "rootcast backup --data-dir" ` +
+		"on its machine, or repeat this command and lose the commits that only it holds"
 }

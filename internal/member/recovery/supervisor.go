@@ -43,6 +43,9 @@ type Supervisor struct {
 	isCatchingUp bool // from the start of a recovery until the member may serve again
 	leaderTick   int  // the last tick with a leader, or that at which recovery started
 
+	// halt is the newest proof of a lost commit. It outlives machine, because its write can fail.
+	halt haltRequest
+
 	nextUpgradeLogTick int
 }
 
@@ -82,7 +85,7 @@ func (s *Supervisor) Start(opened datadir.Opened) {
 	}
 	s.machine = rejoin.New(rejoin.Config{
 		ID: s.known.Self.RaftID, Voters: s.known.ListVoters(), Learners: s.known.ListLearners(),
-		DiskStatus: opened.DiskStatus, Nonce: s.Config.Random.Uint64(), MinGeneration: s.Config.StoreGeneration,
+		DiskStatus: opened.DiskStatus, Nonce: s.Config.Random.Uint64(), MinGeneration: s.Config.StoreGeneration, Remnant: opened.Remnant,
 	}, s.disk.Durable)
 	if s.interrupted != nil && opened.HasClosedState {
 		s.machine.ResumeRecovery(s.interrupted, s.disk.Durable)
@@ -152,7 +155,7 @@ func (s *Supervisor) tickMembership() {
 }
 
 func (s *Supervisor) tickRecovery() {
-	if !s.IsReady() {
+	if !s.IsReady() || s.applyHalt() {
 		return
 	}
 	if s.isSuperseded() {
@@ -172,10 +175,14 @@ func (s *Supervisor) tickRecovery() {
 		if leaderlessTicks == 0 {
 			s.logReplacedStore()
 		}
+	case s.machine.IsHalted():
+		if leaderlessTicks == 0 {
+			s.logHalt()
+		}
 	case leaderlessTicks == warningTicks-1:
-		s.Logger.Warn("the commit group has no leader", "awaited_members", s.ListAwaited())
+		s.logNoLeader()
 	}
-	if len(s.soleVoter.listBlockers()) == 0 {
+	if len(s.soleVoter.listBlockers()) == 0 || s.machine.IsHalted() {
 		s.performOutput(s.machine.Tick(s.disk.Durable, hasLeader), nil)
 	}
 }
@@ -239,6 +246,7 @@ func (s *Supervisor) handleRecovery(inbound *peernet.Inbound, message *rejoin.Me
 			s.Logger.Error("a member of release 0.8.0 cannot join a store that has a generation; upgrade and restart it", "peer", inbound.Peer.Name)
 		}
 	} else if s.IsReady() {
+		s.observePeerHalt(inbound.Peer.Name, message)
 		s.performOutput(s.machine.Receive(s.disk.Durable, inbound.Peer.RaftID, *message), nil)
 	}
 }
@@ -247,7 +255,7 @@ func (s *Supervisor) handleRecovery(inbound *peernet.Inbound, message *rejoin.Me
 // output must have a write, and done receives its result.
 func (s *Supervisor) performOutput(output rejoin.Output, done func(error)) {
 	if output.Save != nil && output.Save.Store == s.known.Self.Store {
-		s.announcer.learnRecoveries(output.Save.Recoveries)
+		// The peers learn of Recoveries from finishOutput, once that is durable. See ObserveRecoveries.
 		s.announcer.learnEpoch(output.Save.Epoch)
 	}
 	for _, envelope := range output.Messages {
@@ -332,6 +340,7 @@ func (s *Supervisor) loadConsensus() {
 			s.Node = raftnode.Start(s.Env, raftnode.Options{
 				Network: s.network, Disk: s.disk, Inbox: s.inbox, Recovery: s.machine,
 				OnMembership: s.announcer.learnMembership, OnDivergence: s.haltDiverged, OnFlushed: s.updateServing,
+				OnLostCommit: func(evidence string) { s.ReportLostCommit(s.known.Self.Store, evidence) },
 			}, unapplied)
 		}
 	})
@@ -364,7 +373,7 @@ func (s *Supervisor) stopConsensus() {
 }
 
 // haltDiverged is Halt that first marks the data directory.
-// Without the marker, each restart would serve the same entry until the leader's next append.
+// Without the marker, each restart would serve the same state until the peers' next reports.
 func (s *Supervisor) haltDiverged(err error) {
 	s.releaseStore()
 	s.DiskWorker.Do(func() { err = errors.Join(err, datadir.CreateDivergenceMarker(&s.Config)) }, func() { s.Halt(err) })

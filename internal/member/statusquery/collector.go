@@ -82,12 +82,13 @@ func (c *Collector) describeMember() kv.MemberStatus {
 		MemoryLimit: c.Config.Memory.GetLimit(),
 		Counters:    c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel), SupportsForcedUpgrade: true,
 	}
-	status.CurrentGeneration = c.supervisor.GetCurrentGeneration()
+	status.CurrentGeneration, status.HasLostCommit = c.supervisor.GetCurrentGeneration(), c.supervisor.HasLostCommit()
 	if last := c.disk.Durable.Last; last.Index > 0 && !c.disk.Durable.IsProvisional() {
 		origin := c.disk.Durable.FindOrigin()
 		status.LogEnd = kv.LogEnd{
 			StoreID: c.disk.Durable.Store.String(), Generation: c.disk.Durable.Generation, Term: last.Term, Index: last.Index,
 			OriginStoreID: origin.Store.String(), OriginGeneration: origin.Generation, ParentGeneration: c.disk.Durable.Origin.Generation,
+			CommitTerm: c.disk.Durable.Commit.Term, CommitIndex: c.disk.Durable.Commit.Index,
 		}
 	}
 	if c.Config.GetExpiry != nil {

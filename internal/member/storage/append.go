@@ -134,11 +134,15 @@ func (s *Store) publishFrame(log *raftLog, frame []byte) error {
 	if isCurrent {
 		s.hardState = log.state.HardState
 	}
+	committed := s.findCommittedEntry()
 	s.mutex.Unlock()
 	if err != nil || !isCurrent {
 		return err
 	}
-	return s.witness.advancePosition(log.state.Position)
+	if err := s.witness.advancePosition(log.state.Position); err != nil {
+		return err
+	}
+	return s.witness.recordCommit(committed)
 }
 
 func writeAndSync(file vfs.File, content []byte, offset int64) error {

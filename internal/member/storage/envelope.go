@@ -20,6 +20,7 @@ const (
 	manifestMagic       = "RCSTMANI"
 	witnessMagic        = "RCSTWITN"
 	revokedWitnessMagic = "RCSTWITR"
+	remnantMagic        = "RCSTCOMT"
 	checkpointMagic     = "RCSTCKPT"
 
 	magicBytes    = 8

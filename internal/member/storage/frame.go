@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3"
@@ -41,6 +42,19 @@ func parseFrameHeader(input []byte) (frameHeader, bool) {
 	return header, header.digest == xxh3.Hash(input[:frameHeaderBytes-checksumBytes])
 }
 
+// cutFrame returns the frame at the start of input, or nil unless both of its checksums are valid.
+func cutFrame(input []byte) (frameHeader, []byte) {
+	header, isValid := parseFrameHeader(input)
+	if !isValid || header.payloadBytes > uint64(len(input)-frameHeaderBytes) {
+		return header, nil
+	}
+	frame := input[:frameHeaderBytes+header.payloadBytes]
+	if xxh3.Hash(frame[frameHeaderBytes:]) != header.payloadChecksum {
+		return header, nil
+	}
+	return header, frame
+}
+
 // fillFrameHeader writes the header of frame, which follows previous in the segment with salt.
 func fillFrameHeader(frame []byte, salt uint64, previous position) {
 	payload := frame[frameHeaderBytes:]
@@ -62,6 +76,26 @@ func encodeFrame(buffer []byte, state frameState, entries []*raftpb.Entry) []byt
 		buffer = appendItem(buffer, &codec, &item)
 	}
 	return buffer
+}
+
+// decodeFrame passes each entry of frame to visit, with its encoding and the offset of that in frame.
+func decodeFrame(frame []byte, visit func(entry logEntry, item []byte, offset int) error) (state frameState, paddingBytes int, err error) {
+	var codec wire.Codec
+	item, rest, err := cutItem(frame[frameHeaderBytes:])
+	if err != nil || codec.Parse(item, &state) != nil {
+		return state, 0, errors.New("malformed frame state")
+	}
+	var entry logEntry
+	for !isPadding(rest) {
+		offset := len(frame) - len(rest) + lengthBytes
+		if item, rest, err = cutItem(rest); err != nil || codec.Parse(item, &entry) != nil {
+			return state, 0, errors.New("malformed entry")
+		}
+		if err := visit(entry, item, offset); err != nil {
+			return state, 0, err
+		}
+	}
+	return state, len(rest), nil
 }
 
 // frameState is the first item of every payload. Log entries follow it.

@@ -109,26 +109,19 @@ func newRaftLog(first segment, baseTerm uint64, version uint32) *raftLog {
 
 // applyFrame advances the log over frame, whose checksums are valid and which is at tailOffset.
 func (l *raftLog) applyFrame(frame []byte) error {
-	var codec wire.Codec
-	var state frameState
-	item, rest, err := cutItem(frame[frameHeaderBytes:])
-	if err != nil || codec.Parse(item, &state) != nil {
-		return l.describeCorruption("malformed frame state")
-	}
-	var entry logEntry
-	for !isPadding(rest) {
-		offset := l.tailOffset + int64(len(frame)-len(rest)) + lengthBytes
-		if item, rest, err = cutItem(rest); err != nil || codec.Parse(item, &entry) != nil {
-			return l.describeCorruption("malformed entry")
-		}
+	state, paddingBytes, err := decodeFrame(frame, func(entry logEntry, item []byte, offset int) error {
 		if entry.Index == 0 || entry.Index > l.state.LastIndex+1 {
-			return l.describeCorruption("gap between entry indexes")
+			return errors.New("gap between entry indexes")
 		}
 		// During replay, an entry can overwrite one in a segment that has been dropped.
 		l.baseIndex = min(l.baseIndex, entry.Index-1)
 		l.locations = append(l.locations[:entry.Index-1-l.baseIndex],
-			entryLocation{entry.Term, l.tail.Number, offset, l.paddingBytes, uint32(len(item)), uint32(xxh3.Hash(item))})
+			entryLocation{entry.Term, l.tail.Number, l.tailOffset + int64(offset), l.paddingBytes, uint32(len(item)), uint32(xxh3.Hash(item))})
 		l.state.LastIndex = entry.Index
+		return nil
+	})
+	if err != nil {
+		return l.describeCorruption(err.Error())
 	}
 
 	l.state.HardState = state.HardState
@@ -140,7 +133,7 @@ func (l *raftLog) applyFrame(frame []byte) error {
 	l.previousPosition = l.state.Position
 	l.state.Position = position{l.state.Identity.RaftID, header.syncCount, header.digest}
 	l.tailOffset += int64(len(frame))
-	l.paddingBytes += int64(len(rest))
+	l.paddingBytes += int64(paddingBytes)
 	if state.NextSegmentBytes != 0 {
 		if l.version != initialFormatVersion {
 			l.paddingBytes += l.tail.Bytes - l.tailOffset + int64(len(frame))

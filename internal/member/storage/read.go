@@ -155,7 +155,22 @@ func (s *Store) readAdjacentEntries(entries []*raftpb.Entry, locations []entryLo
 	return entries, nil
 }
 
-// HasDroppedFrame reports whether Open found an invalid last frame. Only a witness tells a torn write from later damage.
+// GetCommittedEntry identifies the last entry of the log that is known to be committed.
+func (s *Store) GetCommittedEntry() (term, index uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	committed := s.findCommittedEntry()
+	return committed.Term, committed.Index
+}
+
+// findCommittedEntry requires s.mutex.
+func (s *Store) findCommittedEntry() Remnant {
+	index := min(max(s.hardState.Commit, s.checkpoint.Info.Index), s.log.state.LastIndex)
+	return Remnant{s.log.state.Identity.Store, s.log.getTerm(index), index}
+}
+
+// HasDroppedFrame reports whether Open found an invalid last frame that may have been acknowledged.
+// Only a witness tells a torn write from later damage.
 func (s *Store) HasDroppedFrame() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 )
 
 // logReplay verifies the log and builds its index, with one segment in memory at a time.
@@ -42,6 +40,7 @@ func replayLog(d directory, m *manifest, witnessContent []byte) (*raftLog, error
 		log.previousPosition = m.PreviousPosition
 	}
 	log.dropPrefix(m)
+	log.hasDroppedFrame = log.hasDroppedFrame && !log.matchesWitness(witnessContent)
 	if err := replay.syncLastFrame(witnessContent); err != nil {
 		return nil, err
 	}
@@ -96,14 +95,8 @@ func (r *logReplay) replaySegment() error {
 
 // findNextFrame returns the frame that continues the log, or nil.
 func (r *logReplay) findNextFrame() []byte {
-	rest, end := r.content[r.log.tailOffset:], r.log.state.Position
-	header, isValid := parseFrameHeader(rest)
-	if !isValid || header.salt != r.log.tail.getSalt() || header.syncCount != end.SyncCount+1 ||
-		header.previousDigest != end.Digest || header.payloadBytes > uint64(len(rest)-frameHeaderBytes) {
-		return nil
-	}
-	frame := rest[:frameHeaderBytes+header.payloadBytes]
-	if xxh3.Hash(frame[frameHeaderBytes:]) != header.payloadChecksum {
+	header, frame := cutFrame(r.content[r.log.tailOffset:])
+	if end := r.log.state.Position; header.salt != r.log.tail.getSalt() || header.syncCount != end.SyncCount+1 || header.previousDigest != end.Digest {
 		return nil
 	}
 	return frame
@@ -117,7 +110,9 @@ func (r *logReplay) checkTail() error {
 		return isValid && header.syncCount > r.log.state.Position.SyncCount+1
 	}
 	salt := binary.LittleEndian.AppendUint64(nil, r.log.tail.getSalt())
-	r.log.hasDroppedFrame = bytes.HasPrefix(r.content[r.log.tailOffset:], salt)
+	// Either field identifies the frame, since the damage may be in the other.
+	header, _ := parseFrameHeader(r.content[r.log.tailOffset:])
+	r.log.hasDroppedFrame = header.salt == r.log.tail.getSalt() || header.previousDigest == r.log.state.Position.Digest
 	for rest := r.content[r.log.tailOffset:]; ; rest = rest[1:] {
 		offset := bytes.Index(rest, salt)
 		if offset < 0 {

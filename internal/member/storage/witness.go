@@ -9,11 +9,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/mutation"
 )
 
-const witnessName = "witness"
+const (
+	witnessName = "witness"
+	// remnantName holds a Remnant beside the witness. It is true whichever disk is mounted, so nothing revokes it.
+	remnantName = "committed"
+)
 
 // witness keeps the log's position outside the data directory. It is never
 // synced: it must outlive the process, but not the machine's memory.
@@ -25,6 +30,8 @@ type witness struct {
 	isRevoked bool
 	// wasMismatched is set by Open, and constant afterward.
 	wasMismatched bool
+	remnantFile   vfs.File // nil until the first recordCommit
+	remnant       Remnant  // the content of remnantFile
 }
 
 // witnessRecord is a position in fixed-width fields, so that one write replaces the whole file.
@@ -33,20 +40,30 @@ type witnessRecord [3 * 8]byte
 // Code implements wire.Layout.
 func (r *witnessRecord) Code(c *wire.Codec) { c.Array(r[:]) }
 
-func encodeWitness(current position, isRevoked bool) []byte {
+func encodeWitnessRecord(magic string, fields [3]uint64) []byte {
 	var record witnessRecord
-	for index, field := range [...]uint64{current.RaftID, current.SyncCount, current.Digest} {
+	for index, field := range fields {
 		binary.LittleEndian.PutUint64(record[8*index:], field)
 	}
+	return encodeEnvelope(magic, initialFormatVersion, &record)
+}
+
+func encodeWitness(current position, isRevoked bool) []byte {
+	magic := witnessMagic
 	if isRevoked {
-		return encodeEnvelope(revokedWitnessMagic, initialFormatVersion, &record)
+		magic = revokedWitnessMagic
 	}
-	return encodeEnvelope(witnessMagic, initialFormatVersion, &record)
+	return encodeWitnessRecord(magic, [...]uint64{current.RaftID, current.SyncCount, current.Digest})
 }
 
 // isWitnessAt reports whether content is a witness, revoked or not, of expected.
 func isWitnessAt(content []byte, expected position) bool {
 	return bytes.Equal(content, encodeWitness(expected, false)) || bytes.Equal(content, encodeWitness(expected, true))
+}
+
+// matchesWitness allows the log to be one sync ahead: the process can stop between a sync and the witness update.
+func (l *raftLog) matchesWitness(content []byte) bool {
+	return isWitnessAt(content, l.state.Position) || isWitnessAt(content, l.previousPosition)
 }
 
 // readContent returns no bytes if there is no witness. An interrupted creation leaves an empty file, which counts as none.
@@ -58,15 +75,13 @@ func (w *witness) readContent() ([]byte, error) {
 	return content, nil
 }
 
-// verifyLog resumes a witness that matches log. The log may be one sync ahead: the
-// process can stop between a sync and the witness update. Any other witness is
-// invalidated. That keeps the evidence of the rollback until RevokeWitness,
-// and keeps the member in recovery if the disk that matched is put back later.
+// verifyLog resumes a witness that matches log. Any other witness is invalidated. That keeps the
+// evidence of the rollback until RevokeWitness, and keeps the member in recovery if the disk that matched is put back later.
 func (w *witness) verifyLog(log *raftLog, content []byte) (isIntact bool, err error) {
 	if len(content) == 0 {
 		return false, nil
 	}
-	if isWitnessAt(content, log.state.Position) || isWitnessAt(content, log.previousPosition) {
+	if log.matchesWitness(content) {
 		w.isRevoked = bytes.HasPrefix(content, []byte(revokedWitnessMagic))
 		return !w.isRevoked, w.createFile(log.state.Position)
 	}
@@ -108,17 +123,57 @@ func (w *witness) advancePosition(current position) error {
 	if w.file == nil {
 		return nil
 	}
-	content := encodeWitness(current, w.isRevoked)
-	if overwriteRaw(w.file, content) {
+	return overwriteWitnessFile(w.file, encodeWitness(current, w.isRevoked))
+}
+
+// recordCommit raises the Remnant beside the witness, if there is a witness.
+func (w *witness) recordCommit(committed Remnant) error {
+	if w.file == nil {
 		return nil
 	}
-	if _, err := w.file.WriteAt(content, 0); err != nil {
+	if w.remnantFile == nil {
+		file, err := w.directory.openForWrite(remnantName)
+		if err != nil {
+			return fmt.Errorf("opening the witness: %w", err)
+		}
+		w.remnantFile, w.remnant = file, w.directory.readRemnant()
+	}
+	if committed.Store == w.remnant.Store && committed.Index <= w.remnant.Index {
+		return nil
+	}
+	w.remnant = committed
+	return overwriteWitnessFile(w.remnantFile, encodeWitnessRecord(remnantMagic, [...]uint64{uint64(committed.Store), committed.Term, committed.Index}))
+}
+
+// readRemnant returns the zero value unless the witness directory d has a valid Remnant.
+func (d directory) readRemnant() Remnant {
+	var record witnessRecord
+	if content, err := d.readFile(remnantName); err != nil || decodeEnvelope(content, remnantMagic, &record, remnantName) != nil {
+		return Remnant{}
+	}
+	readField := func(index int) uint64 { return binary.LittleEndian.Uint64(record[8*index:]) }
+	return Remnant{kv.StoreID(readField(0)), readField(1), readField(2)}
+}
+
+func overwriteWitnessFile(file vfs.File, content []byte) error {
+	if overwriteRaw(file, content) {
+		return nil
+	}
+	if _, err := file.WriteAt(content, 0); err != nil {
 		return fmt.Errorf("updating the witness: %w", err)
 	}
 	return nil
 }
 
-func (w *witness) closeFile() error { return closeOnce(&w.file) }
+func (w *witness) closeFile() error {
+	return errors.Join(closeOnce(&w.file), closeOnce(&w.remnantFile))
+}
+
+// CompareWitness reports whether the directory at path holds a witness, and whether that matches the log. It changes nothing.
+func (s *Store) CompareWitness(fileSystem vfs.FS, path string) (isPresent, isMatching bool, err error) {
+	content, err := (&witness{directory: directory{fileSystem, path}}).readContent()
+	return len(content) > 0, s.log.matchesWitness(content), err
+}
 
 // HasWitness reports whether a witness that is not revoked follows this log. Right after Open, true
 // means that the disk holds everything that the member has acknowledged.

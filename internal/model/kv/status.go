@@ -67,6 +67,8 @@ type MemberStatus struct {
 	CurrentGeneration uint64 `json:"current_generation,omitempty"`
 	// OtherStoreID is set if the member's log is not of the store that the other rows describe. Its role is then RoleRecovering.
 	OtherStoreID string `json:"other_store_id,omitempty"`
+	// HasLostCommit means that the member has proof that the voters lack a confirmed commit. Its role is then RoleRecovering, or it has no leader.
+	HasLostCommit bool `json:"lost_commit,omitempty"`
 	// MemoryLimit is the member's own. It is zero for an unreachable member, and for one of release 0.8.0.
 	MemoryLimit MemoryLimit `json:"memory_limit,omitzero"`
 	// Credentials is nil for an unreachable member.
@@ -106,4 +108,7 @@ type LogEnd struct {
 	OriginGeneration uint64 `json:"origin_generation,omitempty"`
 	// ParentGeneration is that of the log which a forced recovery continued as StoreID.
 	ParentGeneration uint64 `json:"parent_generation,omitempty"`
+	// CommitTerm and CommitIndex identify the last entry that the member knows to be committed. Release 0.9.0 omits them.
+	CommitTerm  uint64 `json:"commit_term,omitempty"`
+	CommitIndex uint64 `json:"commit_index,omitempty"`
 }

@@ -9,7 +9,7 @@ import (
 func TestBootstrapAcceptsOnlyStoreDerivedFromItsNonce(t *testing.T) {
 	const hash, derived = 1000, 1110 + testNonce
 	buildDisk := func(store kv.StoreID, term uint64, bootstrap Bootstrap) Disk {
-		return Disk{State{Store: store, Bootstrap: bootstrap}, term, Position{InitialTerm, 1}}
+		return Disk{State: State{Store: store, Bootstrap: bootstrap}, Term: term, Last: Position{InitialTerm, 1}}
 	}
 	first, second, third := Bootstrap{hash, 1, 5}, Bootstrap{hash, 10, 7}, Bootstrap{hash, 100, 6}
 	previousRelease := buildDisk(7, 0, Bootstrap{})

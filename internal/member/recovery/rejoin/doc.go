@@ -6,9 +6,8 @@
 // A member that lost state may have lost votes and acknowledged entries. Epochs
 // replace the votes, and a floor replaces the entries. The epoch of a Raft term is its
 // high 32 bits. A member without an intact witness keeps its Raft ID and its log, stays
-// out of Raft, and polls the voters. Each step needs answers from a quorum: 3 of 3 or 4
-// of 5 voters, itself included, among them a majority that is not known to be damaged. Unless all voters
-// answer, the undamaged ones must all have recovered, or be more than a majority.
+// out of Raft, and polls the voters. Each step needs answers from a quorum, itself included: a recovered
+// majority and one more voter, or all voters, among them a majority that is not known to be damaged.
 //
 //  1. Query: learn the highest reserved epoch, E.
 //  2. Reserve: have the quorum persist E, and then E+1. This does not affect Raft.
@@ -32,9 +31,18 @@
 //
 // Any members may crash, lose their witnesses or be cut off, at any time. Messages may be
 // lost, delayed, duplicated and reordered. A disk that was rolled back or emptied is bad
-// until its member completes step 5. No acknowledged entry is lost while all bad disks but one are known to be damaged (empty,
-// provisional, corrupt, or behind their witness), unless a majority of some membership is bad and one of them is undetected.
+// until its member completes step 5. No acknowledged entry is lost unless a majority of some membership is bad,
+// and one of those disks is not known to be damaged (empty, provisional, corrupt, or behind its witness).
 // Writes resume once a majority of recovered members, or a quorum, is connected.
+//
+// # Evidence
+//
+// Beyond that fault model, a recovery waits if any of these shows that its floor may lack a commit:
+//   - A peer records a later recovery of a member than that member's disk, which then counts as damaged.
+//   - A disk has dropped its last frame, and another is damaged.
+//   - A learner or a Remnant knows of a committed entry that no voter's log reaches. The voters persist that entry.
+//
+// Proof that a store has continued without a commit halts it: see Machine.Halt. Only a new store ends that.
 //
 // # Membership changes
 //
@@ -73,8 +81,9 @@
 //   - Before a Message from the same store, pass its sender's membership to SetMembers if that is newer.
 //     Before a Message or a Raft message, pass its sender's highest reserved epoch to ObserveEpoch.
 //     Likewise pass its sender's State.Recoveries to ObserveRecoveries, and drop the message if IsSuperseded.
+//     Send State.Recoveries only once it is durable.
 //   - Pass the generation of each confirmed voter that answers a dial with a current store to ObserveGeneration.
-//   - Do not call Tick for an unrecovered sole voter, unless its disk is provisional or it was forced.
+//   - Do not call Tick for an unrecovered sole voter, unless its disk is provisional or it was forced or halted.
 //   - Propose a change only after the previous one is applied. While there are two voters, propose
 //     nothing after a change or an election until that entry is applied.
 //   - Do not append the member's own removal if it leaves two voters. Call ObserveOwnRemoval instead.

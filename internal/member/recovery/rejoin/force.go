@@ -56,7 +56,7 @@ func (m *Machine) ForceRecover(disk Disk, request ForceRequest) (Output, error) 
 }
 
 func (m *Machine) checkForce(disk Disk, request ForceRequest) error {
-	switch {
+	switch _, isMissing := m.FindMissingCommit(); {
 	case request.NewStore == 0 || request.NewStore == m.state.Store:
 		return fmt.Errorf("new store ID %v must differ from 0 and from the current one", request.NewStore)
 	case !slices.Contains(m.config.Voters, m.config.ID):
@@ -67,7 +67,7 @@ func (m *Machine) checkForce(disk Disk, request ForceRequest) error {
 		return errors.New("this member has no log; run it on a member that has one")
 	case !request.Selection.Includes(disk.DescribeLog()):
 		return ErrStoreNotSelected
-	case !m.IsReplaced() && m.hasQuorum(func(Disk) bool { return true }):
+	case !m.IsReplaced() && !m.IsHalted() && !isMissing && m.hasQuorum(acceptAnyDisk):
 		return errors.New("enough members answer for automatic recovery")
 	}
 	answerCount := 1
@@ -121,7 +121,8 @@ func (m *Machine) sendForce(output *Output) {
 // to lose there, so it needs no quorum, only the floor.
 func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
 	first := message.Disk
-	keepsLog := m.state.Store == message.Store && !m.isProvisional
+	// The logs of a halted store may conflict in committed entries, which Raft never overwrites.
+	keepsLog := m.state.Store == message.Store && !m.isProvisional && !m.IsHalted()
 	switch {
 	case first.Generation <= m.state.Generation || !m.canJoin(first.Generation):
 	case m.hasLeader:
@@ -156,8 +157,18 @@ func (m *Machine) adoptSuccessorStore(output *Output) bool {
 
 // joinStore discards the log, and starts a recovery in the store of other.
 func (m *Machine) joinStore(other State, output *Output) {
-	m.changeStore(other.copyStore(), output)
-	output.DiscardLog = true
+	state := other.copyStore()
+	if m.config.Remnant.Store == state.Store {
+		state.Committed = m.config.Remnant.Committed
+	}
+	recoveredCount := 0
+	for _, a := range m.listVoterAnswers() {
+		if a.isRecovered && a.disk.Store == state.Store {
+			recoveredCount++
+		}
+	}
+	m.changeStore(state, output)
+	output.DiscardLog, output.RetainFiles = true, recoveredCount < m.countMajority()
 }
 
 // findMajorityStore returns the State of one of a majority of undamaged voters that hold the same store.

@@ -51,7 +51,7 @@ func TestEmptyMemberJoinsNoStoreBelowItsClusterFile(t *testing.T) {
 
 func TestSelectionSinglesOutOneStore(t *testing.T) {
 	older, named, newer, twin := buildDisk(1, 4), buildDisk(2, 5), buildDisk(3, 6), buildDisk(4, 5)
-	attempt, unservedRestore := newer, Disk{NewRestoredState(5, 7), InitialTerm, Position{InitialTerm, 99}}
+	attempt, unservedRestore := newer, Disk{State: NewRestoredState(5, 7), Term: InitialTerm, Last: Position{InitialTerm, 99}}
 	attempt.Origin, attempt.OriginTerm = named.FindOrigin(), named.Last.Term
 	electedAttempt := attempt
 	electedAttempt.Last.Term++
@@ -90,7 +90,7 @@ func TestSelectionSinglesOutOneStore(t *testing.T) {
 func TestAnswerOfRelease080HasGenerationZero(t *testing.T) {
 	encoded := []byte{byte(KindAnswer), 1, 2, 0, 1, 1, 9, 3, 4, 0b1001, 1, 'm', 7, 5, 5, 10, 2, 8, 7, 8, 2, 1, 0}
 	var message Message
-	expected := Disk{State{Store: 9, Epoch: 4, IsDamaged: true}, 5, Position{5, 10}}
+	expected := Disk{State: State{Store: 9, Epoch: 4, IsDamaged: true}, Term: 5, Last: Position{5, 10}}
 	if err := new(wire.Codec).Parse(encoded, &message); err != nil || message.Disk != expected {
 		t.Errorf("decoded %+v, %v; expected %+v", message.Disk, err, expected)
 	}

@@ -16,6 +16,7 @@ type Config struct {
 	Nonce            uint64 // random, and different for each Machine
 	// MinGeneration is the generation that the cluster file names.
 	MinGeneration uint64
+	Remnant       Remnant
 }
 
 // listPolled returns the members whose answers may count: the voters, and for a voter then the learners. See countAwaited.
@@ -125,31 +126,37 @@ func (m *Machine) IsRecovered() bool { return m.phase == phaseRecovered }
 
 // AllowsVote reports whether Raft may see a vote request from a candidate whose log ends at candidate.
 func (m *Machine) AllowsVote(candidate Position) bool {
-	return m.phase == phaseRecovered || m.phase == phaseCatchUp && candidate.Compare(m.floor) >= 0
+	return m.phase == phaseRecovered || m.phase == phaseCatchUp && m.reachesFloor(candidate)
 }
 
 // ListAwaited returns, while the member knows no leader, the members that do not answer, or that hold another
 // store. If a recovery has all the answers and too many disks are damaged, it returns those voters instead.
-// A member of a replaced store awaits itself.
+// A member of a replaced store awaits itself, and so does one whose store has lost a commit.
 func (m *Machine) ListAwaited() []uint64 {
 	if m.hasLeader {
 		return nil
 	}
-	if m.IsReplaced() {
+	if m.IsReplaced() || m.IsHalted() {
 		return []uint64{m.config.ID}
 	}
 	var silent, damaged []uint64
 	for index, member := range m.polled[:m.countAwaited()] {
 		if a := m.answers[index]; a.remainingTicks == 0 || m.holdsOtherStore(a.disk) || a.disk.Store == 0 && m.needsInitialAnswer(member) {
 			silent = append(silent, member)
-		} else if index < len(m.config.Voters) && !m.isUndamaged(a.disk) {
+		} else if index < len(m.config.Voters) && (!m.isUndamaged(a.disk) || a.disk.HasDroppedFrame) {
 			damaged = append(damaged, member)
 		}
 	}
-	if len(silent) == 0 && len(m.config.Voters)-len(damaged) < m.countMajority() {
+	switch _, isMissing := m.FindMissingCommit(); {
+	case len(silent) > 0:
+		return silent
+	case m.countVoterAnswers(acceptAnyDisk).countTrusted() < m.countMajority():
 		return damaged
+	case isMissing:
+		return []uint64{m.config.ID}
+	default:
+		return nil
 	}
-	return silent
 }
 
 // Tick advances the recovery and repeats its polls. hasLeader is whether Raft runs and knows a leader.
@@ -182,6 +189,10 @@ func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
 	senderIndex := slices.Index(m.polled, from)
 	isAddressed := senderIndex >= 0 && message.ReceiverNonce == m.config.Nonce
 	switch {
+	case message.Kind == KindPoll && message.Store == m.state.Store && message.Disk.HaltVersion > m.state.HaltVersion:
+		return m.Halt(message.Disk.HaltVersion)
+	case message.Kind == KindAnswer && message.Disk.Store == m.state.Store && message.Disk.HaltVersion > m.state.HaltVersion:
+		return m.Halt(message.Disk.HaltVersion)
 	case message.Kind == KindPoll && !m.IsRecovered() && !m.isProvisional && !slices.Contains(m.config.Voters, from):
 		// A learner's quorum has no spare answer, so it must have no bad disk. It never counts a provisional one.
 	case message.Kind == KindPoll:
@@ -205,9 +216,10 @@ func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
 	return output
 }
 
-// describeDisk returns disk as others must see it: damaged from the moment that this is known, and while its store is replaced.
+// describeDisk returns disk as others must see it: damaged from the moment that this is known, and while its store is replaced or halted.
 func (m *Machine) describeDisk(disk Disk) Disk {
-	disk.IsDamaged = disk.IsDamaged || m.state.IsDamaged || disk.Store == 0 || disk.IsProvisional() || m.IsReplaced()
+	disk.IsDamaged = disk.IsDamaged || m.state.IsDamaged || disk.Store == 0 || disk.IsProvisional() || m.IsReplaced() || m.IsHalted()
+	disk.Committed, disk.Commit = maxPosition(disk.Committed, disk.Commit), Position{}
 	if disk.IsProvisional() {
 		disk.Bootstrap = m.state.Bootstrap
 	}
@@ -227,6 +239,7 @@ func (m *Machine) saveState(output *Output) { output.Save = new(m.state) }
 
 func (m *Machine) buildPoll() Message {
 	poll := Message{Kind: KindPoll, SenderNonce: m.config.Nonce, Store: m.state.Store}
+	poll.Disk.HaltVersion = m.state.HaltVersion
 	switch m.phase {
 	case phaseWriteBack:
 		poll.ReserveEpoch = m.epoch - 1
@@ -240,7 +253,11 @@ func (m *Machine) buildPoll() Message {
 }
 
 func (m *Machine) sendPolls(output *Output) {
-	for _, member := range m.polled[:m.countAwaited()] {
+	polled := m.polled[:m.countAwaited()]
+	if !m.IsRecovered() && !m.hasRecoveredMajority() || m.IsHalted() {
+		polled = m.polled // A learner that runs may know of a commit that the voters have lost.
+	}
+	for _, member := range polled {
 		if member != m.config.ID {
 			output.Messages = append(output.Messages, Envelope{To: member, Message: m.buildPoll()})
 		}
@@ -266,7 +283,7 @@ func (m *Machine) advancePhase(disk Disk, output *Output) {
 	if index := slices.Index(m.config.Voters, m.config.ID); index >= 0 {
 		m.answers[index] = answer{disk: m.describeDisk(disk), remainingTicks: answerLifetimeTicks, isRecovered: m.IsRecovered()}
 	}
-	if m.IsReplaced() {
+	if m.IsReplaced() || m.IsHalted() {
 		if !m.adoptSuccessorStore(output) && m.phase != phaseQuery {
 			m.changeStore(m.state, output)
 		}
@@ -275,7 +292,8 @@ func (m *Machine) advancePhase(disk Disk, output *Output) {
 	if m.reviseBootstrap(disk, output) || m.isProvisional && !m.resolveBootstrap(output) || m.adoptSuccessorStore(output) {
 		return
 	}
-	if m.phase == phaseQuery && m.state.Store != 0 && m.hasQuorum(func(Disk) bool { return true }) {
+	m.recordCommitted(output)
+	if m.phase == phaseQuery && m.state.Store != 0 && m.hasQuorum(acceptAnyDisk) {
 		m.phase, m.epoch = phaseWriteBack, m.findHighestEpoch()+1
 	}
 	if m.phase == phaseWriteBack && m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch-1 }) {
@@ -288,10 +306,10 @@ func (m *Machine) advancePhase(disk Disk, output *Output) {
 	if m.phase == phaseFence || m.phase == phaseCatchUp {
 		m.lowerFloor(disk)
 	}
-	if m.phase == phaseCatchUp && disk.Last.Compare(m.floor) >= 0 {
+	if m.phase == phaseCatchUp && m.reachesFloor(disk.Last) {
 		m.phase, m.epoch, m.floor = phaseRecovered, 0, Position{}
-		if m.state.IsDamaged {
-			m.state.IsDamaged = false
+		if m.state.IsDamaged || m.state.HasDroppedFrame || m.state.Committed != (Position{}) {
+			m.state.IsDamaged, m.state.HasDroppedFrame, m.state.Committed = false, false, Position{}
 			m.saveState(output)
 		}
 		output.CreateWitness = true
@@ -320,66 +338,6 @@ func (m *Machine) lowerFloor(disk Disk) {
 	}
 }
 
-func (m *Machine) countMajority() int { return len(m.config.Voters)/2 + 1 }
-
-func (m *Machine) listVoterAnswers() []answer { return m.answers[:len(m.config.Voters)] }
-
-func (m *Machine) isUndamaged(disk Disk) bool { return disk.Store == m.state.Store && !disk.IsDamaged }
-
-func (m *Machine) holdsOtherStore(disk Disk) bool {
-	return disk.Store != m.state.Store && disk.Store != 0 && m.state.Store != 0
-}
-
-// countAwaited returns how many of polled must be asked now. The learners must, because one may have become a voter, if:
-//   - There are two voters. A majority of three shares only one member with them, and its disk may be the bad one.
-//   - Only a bare majority is undamaged, and one of its disks may be rolled back. That voter and the damaged ones may have promoted it.
-//   - The member is provisional. A learner may then hold the only copy of the store.
-func (m *Machine) countAwaited() int {
-	answerCount, undamagedCount, hasUnverifiedDisk := m.countVoterAnswers(func(Disk) bool { return true })
-	voterCount := len(m.config.Voters)
-	if voterCount == 2 || m.isProvisional || answerCount == voterCount && undamagedCount < voterCount && undamagedCount == m.countMajority() && hasUnverifiedDisk {
-		return len(m.polled)
-	}
-	return voterCount
-}
-
-// countVoterAnswers counts the voters of this store whose disks satisfy isMet. An unverified disk is the undamaged one of an unrecovered voter.
-func (m *Machine) countVoterAnswers(isMet func(Disk) bool) (answerCount, undamagedCount int, hasUnverifiedDisk bool) {
-	for _, a := range m.listVoterAnswers() {
-		if a.remainingTicks > 0 && a.disk.Store == m.state.Store && isMet(a.disk) {
-			answerCount++
-			if !a.disk.IsDamaged {
-				undamagedCount++
-				hasUnverifiedDisk = hasUnverifiedDisk || !a.isRecovered
-			}
-		}
-	}
-	return answerCount, undamagedCount, hasUnverifiedDisk
-}
-
-// hasQuorum reports whether the voters of this store whose disks satisfy isMet include
-// a good disk of every majority, of this membership and of the previous and the next one.
-// A learner needs no spare answer, because only recovered voters answer it. One undamaged disk of an unrecovered
-// voter may be rolled back, so it does not count unless all voters do, which leaves no other copy to wait for.
-func (m *Machine) hasQuorum(isMet func(Disk) bool) bool {
-	for _, a := range m.answers[len(m.config.Voters):m.countAwaited()] {
-		// A learner's answer shows that it knows of no promotion. Its log does not bound the floor.
-		a.disk.Last = (Position{})
-		if a.remainingTicks == 0 || m.isUndamaged(a.disk) && !isMet(a.disk) {
-			return false
-		}
-	}
-	answerCount, undamagedCount, hasUnverifiedDisk := m.countVoterAnswers(isMet)
-	switch majority := m.countMajority(); {
-	case answerCount == len(m.config.Voters) || !slices.Contains(m.config.Voters, m.config.ID):
-		return undamagedCount >= majority
-	case hasUnverifiedDisk:
-		return undamagedCount > majority
-	default:
-		return undamagedCount >= majority && answerCount > majority
-	}
-}
-
 func (m *Machine) findHighestEpoch() uint64 {
 	epoch := m.state.Epoch
 	for _, a := range m.answers {
@@ -396,5 +354,8 @@ func (m *Machine) ResumeRecovery(previous *Machine, disk Disk) {
 	lacksFence := previous.phase == phaseCatchUp && ExtractEpoch(disk.Term) < previous.epoch
 	if m.phase == phaseQuery && m.config.DiskStatus == DiskUnknown && !m.isProvisional && disk.Store == previous.state.Store && !lacksFence {
 		m.phase, m.epoch, m.floor = min(previous.phase, phaseCatchUp), previous.epoch, previous.floor
+		if m.phase == phaseReserve {
+			m.phase = phaseWriteBack // The failed write may be that of the member's entry in State.Recoveries.
+		}
 	}
 }

@@ -146,7 +146,8 @@ func TestForceRecoverRefusals(t *testing.T) {
 }
 
 func TestMessageEncodingKeepsEveryField(t *testing.T) {
-	disk := Disk{State{Store: 6, Generation: 7, Origin: Origin{14, 15}, OriginTerm: 16, Epoch: 8, IsDamaged: true, Bootstrap: Bootstrap{12, 13, 17}}, 9, Position{10, 11}}
+	disk := Disk{State: State{Store: 6, Generation: 7, Origin: Origin{14, 15}, OriginTerm: 16, Epoch: 8, IsDamaged: true, Bootstrap: Bootstrap{12, 13, 17}}, Term: 9, Last: Position{10, 11}}
+	disk.HasDroppedFrame, disk.Committed, disk.HaltVersion = true, Position{18, 19}, 20
 	for _, expected := range []Message{
 		{Kind: KindPoll, SenderNonce: 1, Store: 3, ReserveEpoch: 4, FenceEpoch: 5},
 		{Kind: KindForce, SenderNonce: 1, ReceiverNonce: 2, Store: 3, AnsweredLast: Position{4, 5}, Disk: disk},

@@ -30,6 +30,7 @@ const (
 	lowersFloorTooFar            // the floor ends two entries before the member's own removal
 	trustsDeposedLeader          // the member's own removal lowers its floor in an append of an earlier term too
 	demotesFirst                 // a voter is demoted before the spare is promoted, which leaves two voters
+	ignoresEvidence              // scenario.evidence has no effect
 )
 
 // scenario bounds a search.
@@ -44,6 +45,9 @@ type scenario struct {
 	// except that with allowsRollback one may be rolled back.
 	extraBadCount  int
 	allowsRollback bool
+	// allowsTwoRollbacks lets every bad disk be rolled back, which is safe while they are a minority.
+	allowsTwoRollbacks bool
+	evidence           evidenceKind
 	// pollsAtomically makes a poll of a whole quorum one step, instead of one step for each voter.
 	pollsAtomically bool
 	mustLowerFloor  bool // the search must reach a step in which ObserveOwnRemoval lowers a floor
@@ -72,10 +76,13 @@ func (s *scenario) String() string {
 	if s.allowsRollback {
 		name += ",rollback"
 	}
+	if s.allowsTwoRollbacks {
+		name += ",twoRollbacks"
+	}
 	if s.pollsAtomically {
 		name += ",atomic"
 	}
-	return name
+	return name + evidenceNames[s.evidence]
 }
 
 var voterIDs = [maxMembers]uint64{1, 2, 3, 4, 5}
@@ -108,10 +115,20 @@ func (m *model) buildConfig(index uint8, diskStatus DiskStatus) Config {
 		learners = 0
 	}
 	return Config{ID: voterIDs[index], Voters: idsBySet[voters], Learners: idsBySet[learners], DiskStatus: diskStatus, Nonce: currentNonce,
-		MinGeneration: uint64(m.members[index].fileGeneration)}
+		MinGeneration: uint64(m.members[index].fileGeneration), Remnant: m.buildRemnant(index)}
 }
 
-func (m *model) readDisk(index uint8) Disk { return m.members[index].disk.unpack() }
+func (m *model) readDisk(index uint8) Disk {
+	directory := &m.members[index].disk
+	disk := directory.unpack()
+	if m.evidence != noEvidence {
+		disk.Recoveries, disk.Commit = directory.unpackRecoveries(), m.entries[directory.commit].position.unpack()
+	}
+	if m.defect == ignoresEvidence {
+		disk.HasDroppedFrame, disk.Commit = false, Position{}
+	}
+	return disk
+}
 
 // loadMachine unpacks a member's Machine, which is valid until the next call.
 func (m *model) loadMachine(index uint8) *Machine {
@@ -130,6 +147,9 @@ func (m *model) loadMachine(index uint8) *Machine {
 		m.scratch[position] = answer{}
 		if held := &m.answers[index][id-1]; held.nonce != 0 {
 			m.scratch[position] = answer{held.disk.unpack(), uint64(held.nonce), answerLifetimeTicks, held.isRecovered}
+			if held.recoveryEpoch != 0 {
+				m.scratch[position].disk.Recoveries = newRecoveryEpochs(voterIDs[index], uint64(held.recoveryEpoch))
+			}
 		}
 	}
 	if packed.forcedStore != 0 {
@@ -167,7 +187,8 @@ func (m *model) storeMachine(index uint8, machine *Machine) {
 		if voter != int(index) && a.remainingTicks > 0 {
 			*held = m.projectAnswer(machine, a)
 			// With fewer members and no learner, a voter's quorum is all voters, recovered or not.
-			held.isRecovered = a.isRecovered && held.nonce != 0 && (m.memberCount == maxMembers || m.learnerCount > 0 || m.demotesVoters)
+			held.isRecovered = a.isRecovered && held.nonce != 0 && (m.memberCount == maxMembers || m.learnerCount > 0 || m.demotesVoters || m.tracksCommits())
+			held.recoveryEpoch = m.packRecovery(a.disk.Recoveries, index)
 		}
 	}
 	if machine.forced != nil {
@@ -181,7 +202,7 @@ func (m *model) storeMachine(index uint8, machine *Machine) {
 // projectAnswer drops the parts of an answer that machine can no longer use, which merges equivalent worlds.
 func (m *model) projectAnswer(machine *Machine, a answer) packedAnswer {
 	disk := packDisk(a.disk)
-	if m.bounds.forces > 0 {
+	if m.bounds.forces > 0 || m.tracksCommits() && machine.phase != phaseRecovered {
 		disk.term.count = min(disk.term.count, InitialTerm+min(m.bounds.bootstraps, 1))
 		return packedAnswer{disk: disk, nonce: uint8(a.nonce)}
 	}
@@ -217,7 +238,10 @@ func (m *model) applyOutput(index uint8, machine *Machine, output *Output) bool 
 		member.disk, member.hasWitness = dataDirectory{}, false
 	}
 	if output.Save != nil {
-		member.disk.packedDisk = packDisk(Disk{*output.Save, member.disk.term.unpack(), member.disk.last.unpack()})
+		member.disk.packedDisk = packDisk(Disk{State: *output.Save, Term: member.disk.term.unpack(), Last: member.disk.last.unpack()})
+		for other := range m.memberCount {
+			member.disk.recoveries[other] = m.packRecovery(output.Save.Recoveries, other)
+		}
 		if m.crashesInOutput && (output.Term != 0 || output.CreateWitness) {
 			m.crashesInOutput, output.Messages = false, nil
 			m.rebootMember(index)
@@ -248,6 +272,7 @@ func (m *model) deliverMessage(from, to uint8, message Message, sender announcem
 	if !m.isPeer(to, from) {
 		return nil
 	}
+	m.deliverRecoveries(from, to)
 	if m.defect == ignoresDamage {
 		message.Disk.IsDamaged = false
 	}

@@ -20,7 +20,7 @@ func (m *model) restoreBackup() {
 	m.budget.restores--
 	m.storeCount++
 	disk := m.buildProvisionalDisk()
-	disk.packedDisk = packDisk(Disk{NewRestoredState(kv.StoreID(m.storeCount), uint64(m.storeCount)), InitialTerm, disk.last.unpack()})
+	disk.packedDisk = packDisk(Disk{State: NewRestoredState(kv.StoreID(m.storeCount), uint64(m.storeCount)), Term: InitialTerm, Last: disk.last.unpack()})
 	for index := range m.memberCount {
 		m.members[index] = modelMember{disk: disk, backup: m.members[index].disk, fileGeneration: m.members[index].fileGeneration}
 		m.restartMember(index, DiskIntact)

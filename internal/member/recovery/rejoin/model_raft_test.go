@@ -1,5 +1,7 @@
 package rejoin
 
+import "slices"
+
 // This file is the model's abstract Raft, and its safety and liveness properties.
 
 func (m *model) isRecovered(index uint8) bool {
@@ -79,7 +81,7 @@ func (m *model) acceptEntries(index, leader, last uint8) {
 	member, entry := &m.members[index], &m.entries[leader]
 	if !m.containsEntry(member.disk.lastEntry, last) {
 		for lost := member.disk.lastEntry; !m.containsEntry(last, lost); lost = m.entries[lost].parent {
-			if m.entries[lost].isCommitted {
+			if m.entries[lost].isCommitted && m.isPromised(lost) {
 				m.reportViolation("committed entry %d is overwritten", lost)
 			}
 		}
@@ -110,7 +112,7 @@ func (m *model) checkSafety() {
 			case otherLeader == leader || !other.isElected || other.store != entry.store:
 			case otherTerm == term && !entry.isChange && !other.isChange:
 				m.reportViolation("two leaders in one term: entries %d and %d", leader, otherLeader)
-			case otherTerm > term && entry.isCommitted && !m.containsEntry(otherLeader, leader):
+			case otherTerm > term && entry.isCommitted && m.isPromised(leader) && !m.containsEntry(otherLeader, leader):
 				m.reportViolation("acknowledged entry is lost: the leader of entry %d lacks entry %d", otherLeader, leader)
 			}
 		}
@@ -148,7 +150,7 @@ func (m *model) mustServe(connected uint8) bool {
 	if m.bounds.forces > 0 { // with the operator's help, if all are connected
 		return connectedCount == int(m.memberCount) && logCount > 0 && m.defect != ordersByGeneration
 	}
-	return recoveredCount >= m.countMajority() || undamagedCount >= m.countMajority()+countTrue(connectedCount < int(m.memberCount))
+	return recoveredCount >= m.countMajority() || undamagedCount >= m.countMajority() && connectedCount == int(m.memberCount)
 }
 
 func (m *model) isUndamaged(index uint8) bool {
@@ -202,9 +204,13 @@ func (m *model) wipeOrphans() (hasWiped bool) {
 }
 
 // commitNewEntry lets each recovered member campaign in a term above the others', until one commits an entry.
+// The oldest logs campaign first, because their election exposes a lost entry.
 func (m *model) commitNewEntry(connected uint8) bool {
-	start := m.world
-	for candidate := range m.memberCount {
+	start, order := m.world, [maxMembers]uint8{0, 1, 2, 3, 4}
+	slices.SortStableFunc(order[:m.memberCount], func(a, b uint8) int {
+		return m.members[a].disk.last.unpack().Compare(m.members[b].disk.last.unpack())
+	})
+	for _, candidate := range order[:m.memberCount] {
 		if connected&(1<<candidate) == 0 || !m.canCampaign(candidate) {
 			continue
 		}
@@ -229,6 +235,9 @@ func (m *model) commitNewEntry(connected uint8) bool {
 			}
 		}
 		if m.entries[entry].isCommitted {
+			if m.bounds.forces == 0 { // wipeOrphans can exceed the number of bad disks that the scenario allows
+				m.checkSafety()
+			}
 			m.applyChange(candidate, m.findChange(entry))
 			return true
 		}

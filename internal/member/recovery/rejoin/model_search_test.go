@@ -71,7 +71,7 @@ func (s *search) checkLiveness(m *model) {
 			continue
 		}
 		// The other defects must show as a loss of safety, whichever violation is nearer.
-		if !s.isLive(m, connected) && (m.defect == noDefect || m.defect == keepsFirstFloor) {
+		if mayWait := m.isBlockedByEvidence(); !s.isLive(m, connected) && !mayWait && (m.defect == noDefect || m.defect == keepsFirstFloor) {
 			m.reportViolation("no progress")
 		}
 		m.world = start
@@ -83,11 +83,11 @@ func (s *search) checkLiveness(m *model) {
 
 func (s *search) isLive(m *model, connected uint8) bool {
 	// Answers expire and messages get lost. A world in which they had an effect first is checked by itself.
-	m.budget, m.delayed = budget{}, [maxDelayed]delayedMessage{}
+	m.budget, m.delayed = budget{diskLosses: m.budget.diskLosses * uint8(countTrue(m.tracksCommits()))}, [maxDelayed]delayedMessage{}
 	for index := range m.memberCount {
 		m.expireAnswers(index)
 		m.members[index] = modelMember{disk: m.members[index].disk, machine: m.members[index].machine, known: m.members[index].known,
-			fileGeneration: m.members[index].fileGeneration}
+			fileGeneration: m.members[index].fileGeneration, remnant: m.members[index].remnant}
 		if connected&(1<<index) == 0 {
 			m.members[index] = modelMember{}
 		}
@@ -208,6 +208,7 @@ func (s *search) runSchedule(seed uint64) {
 	var weights [len(actionNames)]float64
 	var speeds [maxMembers]float64
 	weights[actionRestore], weights[actionBootstrap], weights[actionPush] = 0.1, 0.02, 0.1
+	weights[actionLearnCommit] = 1
 	for action := range weights[:actionRestore] {
 		weights[action] = random.Float64() * 0.1
 	}

@@ -49,17 +49,20 @@ type packedDisk struct {
 	last                          packedPosition
 	originStore, originGeneration uint8
 	originTerm                    packedTerm
+	hasDroppedFrame               bool
+	committed                     packedPosition
 }
 
 func packDisk(d Disk) packedDisk {
 	return packedDisk{uint8(d.Store), uint8(d.Generation), uint8(d.Epoch), d.IsDamaged, packTerm(d.Term), packPosition(d.Last),
-		uint8(d.Origin.Store), uint8(d.Origin.Generation), packTerm(d.OriginTerm)}
+		uint8(d.Origin.Store), uint8(d.Origin.Generation), packTerm(d.OriginTerm), d.HasDroppedFrame, packPosition(d.Committed)}
 }
 
 func (d packedDisk) unpack() Disk {
 	state := State{Store: kv.StoreID(d.store), Generation: uint64(d.generation), Epoch: uint64(d.epoch), IsDamaged: d.isDamaged}
 	state.Origin, state.OriginTerm = Origin{kv.StoreID(d.originStore), uint64(d.originGeneration)}, d.originTerm.unpack()
-	return Disk{state, d.term.unpack(), d.last.unpack()}
+	state.HasDroppedFrame, state.Committed = d.hasDroppedFrame, d.committed.unpack()
+	return Disk{State: state, Term: d.term.unpack(), Last: d.last.unpack()}
 }
 
 // dataDirectory is everything that a member persists. A log is identified by its last entry.
@@ -69,6 +72,9 @@ type dataDirectory struct {
 	vote      uint8 // the entry of the candidate, or noEntry
 	// applied is the newest change in the log that is known to be committed. It is Raft's membership.
 	applied uint8
+	// commit is the entry of Disk.Commit, and recoveries is State.Recoveries. Each is set only in the scenarios of its evidence.
+	commit     uint8
+	recoveries [maxMembers]uint8
 }
 
 func (d *dataDirectory) raiseTerm(term packedTerm) {
@@ -78,11 +84,12 @@ func (d *dataDirectory) raiseTerm(term packedTerm) {
 }
 
 type packedAnswer struct {
-	disk         packedDisk
-	nonce        uint8 // 0 if there is no answer
-	founderNonce uint8 // 0 if the voter is no founder
-	founderLast  packedPosition
-	isRecovered  bool
+	disk          packedDisk
+	nonce         uint8 // 0 if there is no answer
+	founderNonce  uint8 // 0 if the voter is no founder
+	founderLast   packedPosition
+	isRecovered   bool
+	recoveryEpoch uint8 // the holder's entry in State.Recoveries
 }
 
 // packedMachine holds a Machine between calls. Its requested state and term are omitted,
@@ -104,8 +111,9 @@ type modelMember struct {
 	// fileGeneration is the generation that the member's cluster file names.
 	fileGeneration uint8
 	// known is the newest change that the process knows to be committed. It is the Machine's membership.
-	known uint8
-	isBad bool // the disk was rolled back or emptied, and the member has not recovered since
+	known   uint8
+	remnant uint8 // the entry of Config.Remnant
+	isBad   bool  // the disk was rolled back or emptied, and the member has not recovered since
 	// The votes and acknowledgments that the member ever sent, by entry. They survive the loss of its disk.
 	hasVoted, hasAcknowledged [maxEntries]bool
 }
@@ -178,6 +186,8 @@ type world struct {
 	delayed                [maxDelayed]delayedMessage
 	entryCount, storeCount uint8
 	budget                 budget
+	promisedEntry          uint8 // see isPromised
+	isAsymmetric           bool  // sortMembers keeps the order
 }
 
 func hashValue[T any](value *T) uint64 {
@@ -206,6 +216,9 @@ func (w *world) sortMembers(memberCount uint8) (order [maxMembers]uint8) {
 	var ownKeys, keys [maxMembers]uint64
 	for index := range memberCount {
 		order[index], ownKeys[index] = index, hashValue(&w.members[index])
+	}
+	if w.isAsymmetric {
+		return order
 	}
 	for position, entry := range w.entries[:w.entryCount] {
 		for index := range memberCount {

@@ -30,6 +30,7 @@ const (
 	actionRestore
 	actionBootstrap
 	actionPush
+	actionLearnCommit // argument: the entry
 )
 
 var actionNames = [...]string{
@@ -37,7 +38,7 @@ var actionNames = [...]string{
 	"receives delayed message", "campaigns", "gets the vote request of entry", "appends from the leader of entry",
 	"reboots", "and all others reboot", "restarts", "is backed up", "reboots with its backup", "restarts with its backup", "restarts empty",
 	"runs force-recover after polling", "proposes to promote, demote or remove", "applies change", "and all others are restored", "is bootstrapped again",
-	"gets the current cluster file",
+	"gets the current cluster file", "learns of the commit of entry",
 }
 
 // step is one transition of the model.
@@ -58,7 +59,7 @@ func (s step) describe(labels [maxMembers]byte) string {
 		}
 	case actionDelayRequest, actionDelayAnswer, actionChange:
 		text += fmt.Sprintf(" %c", labels[s.argument])
-	case actionDeliver, actionVote, actionApply:
+	case actionDeliver, actionVote, actionApply, actionLearnCommit:
 		text += fmt.Sprintf(" %d", s.argument)
 	case actionAppend:
 		text += fmt.Sprintf(" %d up to entry %d", s.argument, s.last)
@@ -79,9 +80,16 @@ func newModel(s *scenario) *model {
 		first.learners = (1<<s.memberCount - 1) &^ first.voters
 	}
 	for index := range s.memberCount {
-		disk := dataDirectory{packedDisk{store: 1, generation: s.firstGeneration, term: term, last: m.entries[bootstrapEntry].position}, bootstrapEntry, firstWrite, noEntry}
+		disk := dataDirectory{
+			packedDisk: packedDisk{store: 1, generation: s.firstGeneration, term: term, last: m.entries[bootstrapEntry].position},
+			lastEntry:  bootstrapEntry, vote: firstWrite,
+		}
 		m.members[index] = modelMember{disk: disk, backup: disk}
 		m.restartMember(index, DiskIntact)
+	}
+	m.isAsymmetric = s.evidence == evidenceOfRecovery || s.evidence == evidenceOfLearner
+	if s.evidence == evidenceOfLearner {
+		m.budget.changes = 0 // The bound only enables learners.
 	}
 	if s.bounds.changes > 0 {
 		m.entries[firstWrite].leader = 1
@@ -94,6 +102,7 @@ func newModel(s *scenario) *model {
 func (m *model) listSteps(steps []step) []step {
 	for index := range m.memberCount {
 		steps = m.listChangeSteps(m.listFaults(m.listRaftSteps(m.listMessageSteps(steps, index), index), index), index)
+		steps = m.listCommitSteps(steps, index)
 	}
 	if m.budget.powerLosses > 0 {
 		steps = append(steps, step{action: actionPowerLoss})
@@ -177,7 +186,7 @@ func (m *model) listFaults(steps []step, index uint8) []step {
 	}
 	if m.budget.diskLosses > 0 && otherBadCount <= m.extraBadCount && (m.firstGeneration == 0 || m.budget.restores == 0) {
 		actions = append(actions, actionWipe)
-		if m.extraBadCount == 0 || m.allowsRollback && otherRollbackCount == 0 || m.defect == rollsBackManyDisks {
+		if m.extraBadCount == 0 || m.allowsRollback && otherRollbackCount == 0 || m.allowsTwoRollbacks || m.defect == rollsBackManyDisks {
 			actions = append(actions, actionRollBack)
 			if member.hasWitness && member.backup != member.disk {
 				actions = append(actions, actionRollBackWitness)
@@ -194,7 +203,9 @@ func (m *model) listFaults(steps []step, index uint8) []step {
 		actions = append(actions, actionBackUp)
 	}
 	for _, action := range actions {
-		steps = append(steps, step{action: action, member: index})
+		if action < actionRollBack || action > actionWipe || m.allowsLoss(index, action) {
+			steps = append(steps, step{action: action, member: index})
+		}
 	}
 	return steps
 }
@@ -235,6 +246,8 @@ func (m *model) applyStep(s step) bool {
 	case actionPowerLoss:
 		m.budget.powerLosses--
 		for index := range m.memberCount {
+			disk := &m.members[index].disk
+			disk.hasDroppedFrame = m.evidence == evidenceOfFrame && disk.store != 0
 			m.restartMember(index, DiskUnknown)
 		}
 	case actionRestart:
@@ -258,6 +271,8 @@ func (m *model) applyStep(s step) bool {
 	case actionPush:
 		m.budget.pushes--
 		m.pushClusterFile(s.member)
+	case actionLearnCommit:
+		member.disk.commit = s.argument
 	case actionChange:
 		m.proposeChange(s.member, s.argument)
 	case actionApply:
@@ -271,6 +286,7 @@ func (m *model) applyStep(s step) bool {
 	}
 	m.checkSafety()
 	m.checkReplacements()
+	m.checkDamageMarks()
 	return true
 }
 
@@ -292,7 +308,7 @@ func (m *model) delayMessage(s step) {
 }
 
 func (m *model) replaceDisk(index uint8, disk dataDirectory, diskStatus DiskStatus) {
-	m.members[index].disk, m.members[index].isBad = disk, true
+	m.members[index].disk, m.members[index].isBad = m.recordEvidence(index, disk), true
 	m.budget.diskLosses--
 	if m.budget.diskLosses == 0 {
 		m.budget.backups = 0

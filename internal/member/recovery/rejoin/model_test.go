@@ -22,9 +22,31 @@ var smallScenarios = []scenario{
 	{memberCount: 5, bounds: budget{diskLosses: 2}, extraBadCount: 1, allowsRollback: true, pollsAtomically: true},
 	{memberCount: 3, bounds: budget{changes: 2, diskLosses: 1}, pollsAtomically: true},
 	{memberCount: 3, bounds: budget{changes: 1, diskLosses: 1, elections: 1}, pollsAtomically: true, mustLowerFloor: true},
+	{memberCount: 5, bounds: budget{diskLosses: 2}, extraBadCount: 1, allowsTwoRollbacks: true, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{powerLosses: 1}, pollsAtomically: true, evidence: evidenceOfFrame},
+	buildEvidenceScenario(evidenceOfFrame, budget{}),
+	buildEvidenceScenario(evidenceOfRecovery, budget{}),
+	buildEvidenceScenario(evidenceOfLearner, budget{}),
+	buildEvidenceScenario(evidenceOfRemnant, budget{}),
+}
+
+// buildEvidenceScenario adds an emptied and a rolled-back disk of three voters to bounds.
+func buildEvidenceScenario(evidence evidenceKind, bounds budget) scenario {
+	s := scenario{memberCount: 3, bounds: bounds, extraBadCount: 1, allowsRollback: true, pollsAtomically: true, evidence: evidence}
+	s.bounds.diskLosses = 2
+	s.bounds.reboots += uint8(countTrue(evidence == evidenceOfRecovery))
+	if evidence == evidenceOfLearner {
+		s.memberCount, s.learnerCount, s.bounds.changes = 4, 1, 1
+	}
+	return s
 }
 
 var largeScenarios = []scenario{
+	buildEvidenceScenario(evidenceOfFrame, budget{backups: 1, elections: 1, powerLosses: 1}),
+	buildEvidenceScenario(evidenceOfRecovery, budget{backups: 1, elections: 1}),
+	buildEvidenceScenario(evidenceOfLearner, budget{elections: 1}),
+	buildEvidenceScenario(evidenceOfRemnant, budget{backups: 1, elections: 1}),
+	{memberCount: 5, bounds: budget{diskLosses: 2, elections: 1}, extraBadCount: 1, allowsTwoRollbacks: true, pollsAtomically: true},
 	{memberCount: 3, bounds: budget{powerLosses: 1, diskLosses: 1, elections: 1}},
 	{memberCount: 3, bounds: budget{reboots: 2, diskLosses: 1, elections: 1}},
 	{memberCount: 3, bounds: budget{reboots: 1, diskLosses: 1, delays: 1}},
@@ -83,7 +105,17 @@ func TestModelRandomly(t *testing.T) {
 	forced := budget{reboots: 4, powerLosses: 1, diskLosses: 4, backups: 2, elections: 5, delays: 2, forces: 2, pushes: 3}
 	restored := budget{reboots: 2, diskLosses: 3, backups: 1, elections: 5, delays: 2, forces: 2, restores: 1, bootstraps: 1, pushes: 3}
 	changing := budget{reboots: 3, powerLosses: 1, diskLosses: 3, backups: 3, elections: 6, delays: 2, changes: 4}
+	oneLoss := budget{reboots: 5, powerLosses: 2, diskLosses: 1, backups: 1, elections: 6}
+	twoLosses := budget{reboots: 3, powerLosses: 1, diskLosses: 2, backups: 2, elections: 6}
+	withLearner := func(bounds budget) budget { bounds.changes = 1; return bounds }
 	for _, bounded := range []scenario{
+		{memberCount: 5, bounds: faults, extraBadCount: 1, allowsTwoRollbacks: true},
+		{memberCount: 3, bounds: twoLosses, extraBadCount: 1, allowsRollback: true, evidence: evidenceOfFrame},
+		{memberCount: 3, bounds: twoLosses, extraBadCount: 1, allowsRollback: true, evidence: evidenceOfRecovery},
+		{memberCount: 3, bounds: twoLosses, extraBadCount: 1, allowsRollback: true, evidence: evidenceOfRemnant},
+		{memberCount: 4, learnerCount: 1, bounds: withLearner(twoLosses), extraBadCount: 1, allowsRollback: true, evidence: evidenceOfLearner},
+		{memberCount: 3, bounds: oneLoss, evidence: evidenceOfRemnant},
+		{memberCount: 4, learnerCount: 1, bounds: withLearner(oneLoss), evidence: evidenceOfLearner},
 		{memberCount: 3, bounds: faults},
 		{memberCount: 4, bounds: faults},
 		{memberCount: 5, bounds: faults},
@@ -139,6 +171,11 @@ func TestModelDetectsDefects(t *testing.T) {
 		"keeping the first floor": {
 			memberCount: 3, bounds: budget{reboots: 1, diskLosses: 1, elections: 1}, pollsAtomically: true, defect: keepsFirstFloor,
 		},
+	}
+	for evidence := evidenceOfFrame; evidence <= evidenceOfRemnant; evidence++ {
+		defective := buildEvidenceScenario(evidence, budget{})
+		defective.defect = ignoresEvidence
+		scenarios["ignoring "+evidenceNames[evidence][1:]] = defective
 	}
 	if *isLarge {
 		scenarios["floor one entry too low"] = scenario{memberCount: 3, bounds: removal, pollsAtomically: true, defect: lowersFloorTooFar}

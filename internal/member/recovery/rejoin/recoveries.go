@@ -74,6 +74,9 @@ func (m *Machine) IsSuperseded(known RecoveryEpochs) bool {
 
 // ObserveRecoveries persists what other members of the same store know. If IsSuperseded, it also stops Raft,
 // and the member starts a recovery, which only the process that the peers dial can finish.
+//
+// No member hears of a recovery before the disk that runs it holds its entry. So a disk without the entry
+// is an older copy or another process's, and lacks what the member has acknowledged since.
 func (m *Machine) ObserveRecoveries(known RecoveryEpochs) Output {
 	var output Output
 	if m.state.Store == 0 || m.isProvisional {
@@ -81,9 +84,11 @@ func (m *Machine) ObserveRecoveries(known RecoveryEpochs) Output {
 	}
 	m.recordRollback(&output)
 	if m.IsSuperseded(known) {
-		// The disk lacks what the other process has acknowledged.
-		m.state.IsDamaged = m.state.IsDamaged || m.IsRecovered()
+		m.state.IsDamaged = true
 		m.changeStore(m.state, &output)
+	} else if m.phase == phaseQuery && known.GetEpoch(m.config.ID) > m.state.Recoveries.GetEpoch(m.config.ID) {
+		m.state.IsDamaged = true
+		m.saveState(&output)
 	}
 	m.mergeRecoveries(known, &output)
 	return output

@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"cmp"
+	"encoding/binary"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -24,6 +25,23 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
+// codeAsString codes p as a string of fixed length.
+func (p *Position) codeAsString(c *wire.Codec) {
+	var encoded [16]byte
+	binary.LittleEndian.PutUint64(encoded[:], p.Term)
+	binary.LittleEndian.PutUint64(encoded[8:], p.Index)
+	c.Uint64(new(uint64(len(encoded))))
+	c.Array(encoded[:])
+	p.Term, p.Index = binary.LittleEndian.Uint64(encoded[:]), binary.LittleEndian.Uint64(encoded[8:])
+}
+
+func maxPosition(a, b Position) Position {
+	if a.Compare(b) < 0 {
+		return b
+	}
+	return a
+}
+
 // State is what the protocol keeps on a member's disk.
 type State struct {
 	Store kv.StoreID // 0 on an empty disk
@@ -36,6 +54,15 @@ type State struct {
 	IsDamaged  bool      // the log is known to have lost entries, and has not reached a floor since
 	Bootstrap  Bootstrap // zero unless this disk's own bootstrap led to Store
 	Recoveries RecoveryEpochs
+	// HasDroppedFrame means that the log ended in an invalid frame, and has not reached a floor since.
+	// Without a witness, a torn write looks like damage to an acknowledged one.
+	HasDroppedFrame bool
+	// Committed, unless zero, is a committed entry that the member's log must reach before it has recovered.
+	// An answer reports Disk.Commit instead, if that is higher.
+	Committed Position
+	// HaltVersion, unless 0, records proof that Store has continued without a confirmed commit.
+	// It applies to the members whose membership version is below it.
+	HaltVersion uint64
 }
 
 // copyStore returns the State of a member that has no log of s.Store yet.
@@ -44,13 +71,15 @@ func (s *State) copyStore() State {
 }
 
 // Code implements wire.Layout. The enclosing file or connection carries the format version.
-// Release 0.8.0 can parse a State of generation 0. Its count of forced recoveries and its revocable fence are dropped.
+// The count of forced recoveries and the revocable fence of release 0.8.0 are dropped. Release 0.9.0 drops them too,
+// and ignores unknown flags, so the fence's fields carry Committed and HaltVersion if hasEvidence is set.
 func (s *State) Code(c *wire.Codec) {
 	wire.Uint(c, &s.Store)
 	c.Uint64(new(uint64))
 	c.Uint64(&s.Epoch)
-	hasBootstrap, hasRecoveries, hasFence, hasGeneration := s.Bootstrap != Bootstrap{}, !s.Recoveries.IsEmpty(), false, s.Generation > 0
-	c.Flags(&s.IsDamaged, &hasBootstrap, &hasRecoveries, &hasFence, &hasGeneration)
+	hasEvidence := s.Committed != Position{} || s.HaltVersion != 0
+	hasBootstrap, hasRecoveries, hasFence, hasGeneration := s.Bootstrap != Bootstrap{}, !s.Recoveries.IsEmpty(), hasEvidence, s.Generation > 0
+	c.Flags(&s.IsDamaged, &hasBootstrap, &hasRecoveries, &hasFence, &hasGeneration, &s.HasDroppedFrame, &hasEvidence)
 	if hasBootstrap {
 		wire.Uint(c, &s.Bootstrap.Hash)
 		c.Uint64(&s.Bootstrap.Nonce)
@@ -58,7 +87,10 @@ func (s *State) Code(c *wire.Codec) {
 	if hasRecoveries {
 		s.Recoveries.Code(c)
 	}
-	if hasFence {
+	if hasEvidence {
+		s.Committed.codeAsString(c)
+		c.Uint64(&s.HaltVersion)
+	} else if hasFence {
 		c.String(new(string))
 		c.Uint64(new(uint64))
 	}
@@ -76,6 +108,8 @@ type Disk struct {
 	State
 	Term uint64 // of the Raft hard state; 0 after a bootstrap
 	Last Position
+	// Commit is the last entry of the log that is known to be committed. No Message has this field.
+	Commit Position
 }
 
 // DiskStatus is what the witness says about the disk.
@@ -108,6 +142,7 @@ type Message struct {
 	// ReserveEpoch and FenceEpoch are a poll's minimums for State.Epoch and for the epoch of the term.
 	ReserveEpoch, FenceEpoch uint64
 	// Disk is the sender's: the current one in an answer, and the first of the new store in KindForce.
+	// A poll has only its HaltVersion.
 	Disk Disk
 	// IsRecovered means that the sender of an answer cannot have a rolled-back disk.
 	IsRecovered bool
@@ -151,6 +186,8 @@ type Output struct {
 	StopRaft bool
 	// DiscardLog replaces the data directory by an empty log and Save, or leaves it empty if Save has no Store.
 	DiscardLog bool
+	// RetainFiles, with DiscardLog, keeps even files that could not be opened, because they may be the last copy of a commit.
+	RetainFiles bool
 	// Save is the State to persist, or nil. The state machine takes its store ID from it.
 	Save *State
 	// Term, unless 0, is a minimum for the Raft term. While Raft runs, step MsgForgetLeader with

@@ -1,0 +1,51 @@
+package raftnode
+
+import (
+	"cmp"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+)
+
+// detectLostCommit reports whether message proves that its sender leads without the entry that this member has applied last.
+// Raft must not see such a message: it would acknowledge entries that the member lacks, or replace its log by a checkpoint.
+func (n *Node) detectLostCommit(message *raftpb.Message) bool {
+	applied := rejoin.Position{Term: n.applied.Term, Index: n.applied.Snapshot.Index}
+	entry, isFound := findConflict(message, applied, n.HardState.GetTerm())
+	if isFound {
+		n.Counters.DigestMismatches.Add(1)
+		n.options.OnLostCommit(fmt.Sprintf("this member has applied log index %d of term %d, and leader %q has term %d at index %d",
+			applied.Index, applied.Term, n.network.Known.FindID(message.GetFrom()).Name, entry.Term, entry.Index))
+	}
+	return isFound
+}
+
+// findConflict returns an entry of the log of message's sender that cannot be in one log with applied.
+// A leader of a term before ownTerm may lack applied, so only its committed entries count.
+func findConflict(message *raftpb.Message, applied rejoin.Position, ownTerm uint64) (_ rejoin.Position, isFound bool) {
+	if message.GetType() == raftpb.MsgSnap {
+		metadata := message.GetSnapshot().GetMetadata()
+		checkpoint := rejoin.Position{Term: metadata.GetTerm(), Index: metadata.GetIndex()}
+		return checkpoint, arePositionsConflicting(checkpoint, applied)
+	}
+	if message.GetType() != raftpb.MsgApp {
+		return rejoin.Position{}, false
+	}
+	entry := rejoin.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+	for entries := message.GetEntries(); message.GetTerm() >= ownTerm || entry.Index <= message.GetCommit(); entries = entries[1:] {
+		if arePositionsConflicting(entry, applied) {
+			return entry, true
+		} else if len(entries) == 0 || entry.Index >= applied.Index {
+			break
+		}
+		entry = rejoin.Position{Term: entries[0].GetTerm(), Index: entries[0].GetIndex()}
+	}
+	return rejoin.Position{}, false
+}
+
+// arePositionsConflicting relies on the terms of one log never falling.
+func arePositionsConflicting(a, b rejoin.Position) bool {
+	return a.Term != b.Term && cmp.Compare(a.Term, b.Term) != cmp.Compare(a.Index, b.Index)
+}

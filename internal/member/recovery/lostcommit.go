@@ -1,0 +1,98 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/model/kv"
+)
+
+// lostCommitRemedy ends each message about a store that lacks a confirmed commit.
+const lostCommitRemedy = `to keep it, restore from "rootcast backup --data-dir" of a disk that holds it; ` +
+	`to continue without it under a new store ID, run "rootcast member force-recover"`
+
+// haltRequest asks for rejoin.Machine.Halt in store.
+type haltRequest struct {
+	store    kv.StoreID
+	version  uint64
+	evidence string
+}
+
+// ReportLostCommit halts store on every member, durably, because evidence proves that its history lacks a confirmed commit.
+// Only a forced recovery or a restore ends that. It does nothing unless store is this member's.
+func (s *Supervisor) ReportLostCommit(store kv.StoreID, evidence string) {
+	s.requestHalt(haltRequest{store, rejoin.HaltAllVersions, evidence})
+}
+
+// ReportOutdatedMembership is ReportLostCommit for a history that lacks the membership of version.
+// The members that have that membership continue.
+func (s *Supervisor) ReportOutdatedMembership(store kv.StoreID, version uint64, evidence string) {
+	s.requestHalt(haltRequest{store, version, evidence})
+}
+
+func (s *Supervisor) requestHalt(request haltRequest) {
+	if request.store != s.known.Self.Store || request.store == s.halt.store && request.version <= s.halt.version {
+		return
+	}
+	s.halt = request
+	// The caller may be a part of the Raft instance that stops.
+	s.Loop.Post(func() {
+		if s.IsReady() {
+			s.applyHalt()
+		}
+	})
+}
+
+// applyHalt reports whether it has started the write of s.halt. It requires IsReady.
+func (s *Supervisor) applyHalt() bool {
+	if s.halt.store != s.disk.Durable.Store {
+		return false
+	}
+	output := s.machine.Halt(s.halt.version)
+	if output.StopRaft {
+		s.logHalt()
+		s.performOutput(output, nil)
+	}
+	return output.StopRaft
+}
+
+// observePeerHalt logs the halt in a peer's message, or removes it if it does not apply to this member.
+func (s *Supervisor) observePeerHalt(peer string, message *rejoin.Message) {
+	if message.Disk.HaltVersion <= s.known.Version {
+		message.Disk.HaltVersion = 0
+	} else if store := cmp.Or(message.Disk.Store, message.Store); store == s.disk.Durable.Store && store != s.halt.store && !s.machine.IsHalted() {
+		s.halt = haltRequest{store, message.Disk.HaltVersion, fmt.Sprintf("member %q has halted", peer)}
+		s.logHalt()
+	}
+}
+
+func (s *Supervisor) logHalt() {
+	evidence := "the data directory records it"
+	if s.halt.store == s.disk.Durable.Store {
+		evidence = s.halt.evidence
+	}
+	remedy := lostCommitRemedy
+	if s.disk.Durable.HaltVersion != rejoin.HaltAllVersions && s.halt.version != rejoin.HaltAllVersions {
+		remedy = "stop the members that were replaced; back up the data directory of any other, empty it, and start it with the current cluster file"
+	}
+	s.Logger.Error("the store has lost a confirmed commit, so this member serves nothing; "+remedy, "store", s.disk.Durable.Store, "evidence", evidence)
+}
+
+func (s *Supervisor) logNoLeader() {
+	if committed, isMissing := s.machine.FindMissingCommit(); isMissing {
+		s.Logger.Error("no voter has a commit that a member knows of, so the store waits for a voter's current disk; "+lostCommitRemedy,
+			"term", committed.Term, "index", committed.Index)
+	} else {
+		s.Logger.Warn("the commit group has no leader", "awaited_members", s.ListAwaited())
+	}
+}
+
+// HasLostCommit reports whether the store is halted, or awaits a commit that no voter has.
+func (s *Supervisor) HasLostCommit() bool {
+	if s.machine == nil || s.Node != nil && s.Node.LeaderID != 0 {
+		return false
+	}
+	_, isMissing := s.machine.FindMissingCommit()
+	return isMissing || s.machine.IsHalted()
+}
