@@ -165,9 +165,14 @@ func formatRecovery(status kv.Status) string {
 		text = "recovery awaits\t" + strings.Join(awaited, ", ") + "\n"
 	}
 	voters := slices.DeleteFunc(slices.Clone(status.Members), func(member kv.MemberStatus) bool { return !member.IsVoter })
-	if replacedCount > 0 && replacedCount == len(status.Members) {
+	hasLeader := slices.ContainsFunc(status.Members, func(member kv.MemberStatus) bool { return member.Role == kv.RoleLeader })
+	switch {
+	case !hasLeader && slices.ContainsFunc(status.Members, func(member kv.MemberStatus) bool { return member.HasLostCommit }):
+		text = "lost commit\tthe voters lack a confirmed commit; the members' logs have the evidence\n" +
+			"next step\trestore a backup of a disk that holds it, or run \"rootcast member force-recover\" to give it up\n"
+	case replacedCount > 0 && replacedCount == len(status.Members):
 		text += "next step\tstart the members of the current store, or run \"rootcast member force-recover\" to give it up\n"
-	} else if len(voters) == 1 && slices.Equal(awaited, []string{voters[0].Name}) && !holdsReplacedStore(voters[0], generation) {
+	case len(voters) == 1 && slices.Equal(awaited, []string{voters[0].Name}) && !holdsReplacedStore(voters[0], generation):
 		text += "next step\trun \"rootcast member force-recover\"\n"
 	}
 	return text + storeLines

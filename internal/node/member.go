@@ -249,7 +249,7 @@ func (o *MemberOptions) buildReplicaConfig(cluster *config.Cluster) (member.Repl
 	}
 	// The data directory may be open to other users, as a mount point is, and vfs creates files with mode 0666.
 	syscall.Umask(0o077)
-	witnessDirectory := cmp.Or(o.WitnessDirectory, fmt.Sprintf("/dev/shm/rootcast-%s-%s", cluster.StoreID, o.Name))
+	witnessDirectory := cmp.Or(o.WitnessDirectory, fmt.Sprintf(defaultWitnessFormat, cluster.StoreID, o.Name))
 	if err := createWitnessDirectory(witnessDirectory, o.DataDirectory); err != nil {
 		return member.ReplicaConfig{}, fmt.Errorf("witness directory %q: %w", witnessDirectory, err)
 	}
