@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -74,7 +75,11 @@ func (s *Server) describeSelf() wire.SurveyResult {
 func (s *Server) AnswerQuery(messageType wire.Type, id uint64, body []byte, revision uint32, send func(wire.Message)) error {
 	if messageType == wire.TypeSurveyQuery {
 		forward := func(report *wire.SurveyReport) { send(report.LimitToRevision(revision)) }
-		forward(&wire.SurveyReport{Results: append(s.surveys.queryChildren(forward), s.describeSelf())})
+		own := s.describeSelf()
+		if loops := s.options.Group.servers; len(loops) > 1 {
+			own.LoopIndex, own.LoopCount = uint8(slices.Index(loops, s)), uint8(len(loops))
+		}
+		forward(&wire.SurveyReport{Results: append(s.surveys.queryChildren(forward), own)})
 		return nil
 	}
 	var query wire.UsageQuery

@@ -43,7 +43,8 @@ type survey struct {
 	conns   []event.Conn
 	results surveyResults
 	// silentCount is the number of results.brokers with wire.SurveyQueried.
-	silentCount int
+	silentCount   int
+	answeredLoops wire.AnsweredLoops
 	// queryTimer ends each interval between queries, and intervalCount is the number that have ended.
 	queryTimer    event.Timer
 	intervalCount uint64
@@ -83,7 +84,7 @@ func (r *Runner) SurveyBrokers(message *wire.Survey, done func(*wire.StatusReply
 			r.deliverReply(nil, kv.Errorf(kv.CodeInvalidArgument, "the broker cannot list the brokers: %v", err))
 			return
 		}
-		s := &survey{loop: r.Loop, done: r.encodeResults}
+		s := &survey{loop: r.Loop, done: r.encodeResults, answeredLoops: wire.AnsweredLoops{}}
 		duration := min(maxSurveyDuration, message.Timeout*3/4)
 		s.start(topology, duration)
 		r.QueryStatus(&wire.Status{Timeout: duration}, s.addUnlistedMembers)
@@ -168,18 +169,24 @@ func (s *survey) finishInterval() {
 	}
 }
 
-// addResult keeps the best result of each broker, which has two parents while it changes them.
+// addResult keeps the best result of each broker, which has two parents while it changes them. A relay is silent until all its loops have answered.
 func (s *survey) addResult(result wire.SurveyResult) {
 	brokers := s.results.brokers
 	previous, isKnown := brokers[result.Name]
+	if !isKnown && len(brokers) >= len(s.results.topology.PreferredParents)+maxUnlistedBrokers {
+		return
+	} else if !s.answeredLoops.AddResult(&result) {
+		result.State = wire.SurveyQueried
+	}
 	isBetter := result.State > previous.State || result.State == previous.State && result.RoundTripMicroseconds < previous.RoundTripMicroseconds
-	if isKnown && !isBetter || !isKnown && len(brokers) >= len(s.results.topology.PreferredParents)+maxUnlistedBrokers {
+	if isKnown && !isBetter {
 		return
 	}
 	brokers[result.Name] = result
 	if isKnown && previous.State == wire.SurveyQueried {
 		s.silentCount--
-	} else if result.State == wire.SurveyQueried {
+	}
+	if result.State == wire.SurveyQueried {
 		s.silentCount++
 	}
 }

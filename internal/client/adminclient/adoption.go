@@ -54,7 +54,7 @@ func isStoreServing(members []kv.MemberStatus, store kv.StoreID) bool {
 	return hasLeader && servingCount > len(voters)/2
 }
 
-// WaitForBrokers waits until every broker of the cluster file has adopted store, or until no further one has for adoptionTimeout.
+// WaitForBrokers waits until every loop of every broker of the cluster file has adopted store, or until no further one has for adoptionTimeout.
 // It does not wait for those whose certificates in credentialsDirectory are denied. Both results are in file order.
 func (c *Client) WaitForBrokers(ctx context.Context, store kv.StoreID, credentialsDirectory string) (missing, denied []string) {
 	deniedNames := c.cluster.ListDeniedNames(credentialsDirectory)
@@ -71,14 +71,14 @@ func (c *Client) WaitForBrokers(ctx context.Context, store kv.StoreID, credentia
 	defer surveys.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	adopters := make(chan string)
+	results, answeredLoops := make(chan wire.SurveyResult), wire.AnsweredLoops{}
 	for _, member := range c.cluster.Members {
 		surveys.Go(func() {
 			for ctx.Err() == nil {
 				c.surveyMember(ctx, member, store, func(result wire.SurveyResult) {
 					if result.State == wire.SurveyAnswered {
 						select {
-						case adopters <- result.Name:
+						case results <- result:
 						case <-ctx.Done():
 						}
 					}
@@ -91,9 +91,9 @@ func (c *Client) WaitForBrokers(ctx context.Context, store kv.StoreID, credentia
 	defer timer.Stop()
 	for len(isMissing) > 0 && ctx.Err() == nil {
 		select {
-		case name := <-adopters:
-			if isMissing[name] {
-				delete(isMissing, name)
+		case result := <-results:
+			if isMissing[result.Name] && answeredLoops.AddResult(&result) {
+				delete(isMissing, result.Name)
 				timer.Reset(adoptionTimeout)
 			}
 		case <-ctx.Done():

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -55,6 +56,21 @@ type SurveyResult struct {
 	RoundTripMicroseconds, VersionLag uint64
 	// Release is the node's, or empty if a node below RevisionCapacity has forwarded the result.
 	Release string
+	// Each loop of a relay has its own parent and children, and answers by itself. LoopCount is 0 for a node that
+	// answers once, or if a node below RevisionIntegrity has forwarded the result.
+	LoopIndex, LoopCount uint8
+}
+
+// AnsweredLoops holds a bit for each loop that has answered, by the name of its relay.
+type AnsweredLoops map[string]uint64
+
+// AddResult reports whether result is an answer, and all loops of its node have given one.
+func (a AnsweredLoops) AddResult(result *SurveyResult) bool {
+	if result.State != SurveyAnswered || result.LoopCount == 0 {
+		return result.State == SurveyAnswered
+	}
+	a[result.Name] |= 1 << result.LoopIndex
+	return bits.OnesCount64(a[result.Name]) >= int(result.LoopCount)
 }
 
 // SurveyReport answers a SurveyQuery. A node's own result comes no earlier than the SurveyQueried results of its children.
@@ -76,21 +92,31 @@ func (m *SurveyReport) Code(c *Codec) {
 		c.Uint64(&result.RoundTripMicroseconds)
 		c.Uint64(&result.VersionLag)
 		if c.isDecoding {
-			result.Release = ""
+			result.Release, result.LoopIndex, result.LoopCount = "", 0, 0
 		}
 	})
-	if c.HasTrailer(slices.ContainsFunc(m.Results, func(result SurveyResult) bool { return result.Release != "" })) {
+	hasLoops := slices.ContainsFunc(m.Results, func(result SurveyResult) bool { return result.LoopCount > 0 })
+	if c.HasTrailer(hasLoops || slices.ContainsFunc(m.Results, func(result SurveyResult) bool { return result.Release != "" })) {
 		for index := range m.Results {
 			c.String(&m.Results[index].Release)
+		}
+	}
+	if c.HasTrailer(hasLoops) {
+		for index := range m.Results {
+			Uint(c, &m.Results[index].LoopIndex)
+			Uint(c, &m.Results[index].LoopCount)
 		}
 	}
 }
 
 // LimitToRevision clears the fields that a receiver of revision does not know, and returns m.
 func (m *SurveyReport) LimitToRevision(revision uint32) *SurveyReport {
-	if revision < RevisionCapacity {
-		for index := range m.Results {
+	for index := range m.Results {
+		if revision < RevisionCapacity {
 			m.Results[index].Release = ""
+		}
+		if revision < RevisionIntegrity {
+			m.Results[index].LoopIndex, m.Results[index].LoopCount = 0, 0
 		}
 	}
 	return m
