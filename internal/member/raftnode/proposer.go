@@ -51,8 +51,9 @@ type proposer struct {
 	// queueStartTime is zero unless a batch has arrived since queue was last empty.
 	queueStartTime time.Duration
 	// scratch is reused by joinBatches.
-	scratch []byte
-	expiry  expiryPacer
+	scratch  []byte
+	expiry   expiryPacer
+	timeline timelineStarter
 	// stampTime is when this leader stamped its last entry, or was elected.
 	stampTime time.Duration
 	// clockTime is the last result of readLogClock.
@@ -196,7 +197,7 @@ func (p *proposer) proposeGroup(group []proposal.Batch) error {
 		return errChangingVoters
 	}
 	now := p.readLogClock()
-	header := statemachine.EncodeEntry(now-p.stampTime, nil)
+	header := p.timeline.appendStart(statemachine.EncodeEntry(now-p.stampTime, nil), p.raftState)
 	if lastIndex, applied := p.unapplied.GetLastIndex(), &p.applied.Snapshot; applied.Level >= statemachine.LevelIntegrity && lastIndex > applied.Index {
 		header = statemachine.AppendBacklog(header, lastIndex-applied.Index)
 	}
@@ -211,6 +212,7 @@ func (p *proposer) proposeGroup(group []proposal.Batch) error {
 		}
 		return base.ErrBacklog
 	}
+	p.timeline.confirmStart()
 	p.messages.observeLogGrowth(group)
 	p.stampTime = now
 	if reportsPause {

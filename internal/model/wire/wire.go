@@ -78,8 +78,12 @@ const (
 	TypeReceipt
 )
 
-// TypeRoster is the type of Roster.
-const TypeRoster Type = 60
+// The types of the messages that describe a store's members and history.
+const (
+	TypeRoster Type = iota + 60
+	TypeTimelines
+	TypeEvidence
+)
 
 // Message is the content of a frame.
 type Message interface {

@@ -26,6 +26,7 @@ const (
 	RecordJobs
 	RecordDirectories
 	RecordBacklog
+	RecordTimelines byte = 40
 )
 
 // EmitFunc adds a record of kind to a checkpoint.

@@ -88,6 +88,9 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 	if s.Level >= LevelCapacity {
 		s.keys.ExportDirectories(emitRecord)
 	}
+	if s.Timelines != nil {
+		emitRecord(replicated.RecordTimelines, s.Timelines)
+	}
 	s.commits.ExportRecords(emitRecord)
 	s.barriers.ExportRecords(s.Level, emitRecord)
 	s.leases.ExportRecords(emitRecord)
@@ -146,6 +149,9 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 		return i.machine.keys.ImportRecord(&i.codec, kind, body)
 	case replicated.RecordJobs:
 		return i.machine.jobs.ImportRecord(&i.codec, body)
+	case replicated.RecordTimelines:
+		i.machine.timelines = new(wire.Timelines)
+		return i.codec.Parse(body, i.machine.timelines)
 	case replicated.RecordStaged:
 		return i.machine.staged.importRecord(&i.codec, body)
 	case replicated.RecordNode:

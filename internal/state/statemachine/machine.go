@@ -67,6 +67,7 @@ type Machine struct {
 	level        FeatureLevel
 	levelIndex   uint64
 	startedStore kv.StoreID
+	timelines    *wire.Timelines
 	rules        policy.Rules
 	jobs         policy.JobLog
 	err          error
@@ -128,6 +129,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	}
 	m.pending.entryBytes += uint64(len(data))
 	m.entry = data
+	batch = m.startTimeline(batch)
 	m.applyEntry(time.Duration(min(elapsed, uint64(maxLogTime-m.logTime))), batch)
 	m.entry = nil
 }

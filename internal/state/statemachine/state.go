@@ -40,7 +40,7 @@ func (m *Machine) captureState() *State {
 	return &State{
 		Snapshot: Snapshot{
 			Store: m.store, Index: m.index, Version: m.version, Level: m.level, Policy: m.rules.GetPolicy(),
-			StagedBytes: m.staged.size, startedStore: m.startedStore, BarrierTime: m.barriers.GetTime(m.logTime),
+			StagedBytes: m.staged.size, startedStore: m.startedStore, BarrierTime: m.barriers.GetTime(m.logTime), Timelines: m.timelines,
 		},
 		rules:       m.rules,
 		jobs:        m.jobs,
@@ -125,7 +125,7 @@ func (s *State) buildSummary() summary {
 func (s *State) computeDigest() Digest {
 	var codec wire.Codec
 	summary := s.buildSummary()
-	encoded := codec.Append(make([]byte, 0, 208), &summary)
+	encoded := codec.Append(make([]byte, 0, 240), &summary)
 	if s.Level > LevelInitial {
 		encoded = codec.Append(encoded, &summary.extension)
 	}
@@ -142,5 +142,5 @@ func (s *State) computeDigest() Digest {
 	if summary.barriers.OmittedTime != 0 {
 		encoded = binary.AppendVarint(encoded, int64(summary.barriers.OmittedTime))
 	}
-	return sha256.Sum256(encoded)
+	return sha256.Sum256(s.appendTimelineDigest(encoded))
 }

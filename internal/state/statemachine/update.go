@@ -28,6 +28,8 @@ type Snapshot struct {
 	Policy      *kv.Policy
 	// StagedBytes is the size of the applied fragments of an incomplete batch.
 	StagedBytes int
+	// Timelines is nil until a leader has started one.
+	Timelines *wire.Timelines
 
 	// startedStore is the last store that the log has started. It is 0 below LevelAccounting.
 	startedStore kv.StoreID
