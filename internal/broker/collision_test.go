@@ -77,7 +77,7 @@ func TestRandomWideReadsEqualTheTree(t *testing.T) {
 	}
 	for seed := range 12 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := &testWorld{simulated.NewWorld(uint64(seed)), t}
+			w := &testWorld{World: simulated.NewWorld(uint64(seed)), t: t}
 			member := w.startMember("member", 1)
 			delay := transport.Delay{Jitter: time.Duration(seed%3) * 3 * time.Millisecond}
 			config := broker.Config{Role: role.TopRelay, CacheBytes: []int{256 << 10, 8 << 20}[seed/3%2], AnnounceDelay: delay, LinkDelay: delay, MinCommitWindow: 2}

@@ -83,7 +83,7 @@ func TestRandomReadsEqualTheTree(t *testing.T) {
 	for seed := range 54 {
 		relayPath, leafPath := paths[seed%3], paths[seed/3%3]
 		t.Run(fmt.Sprint(seed, "-", relayPath, "-", leafPath), func(t *testing.T) {
-			w := &testWorld{simulated.NewWorld(uint64(seed)), t}
+			w := &testWorld{World: simulated.NewWorld(uint64(seed)), t: t}
 			member := w.startMember("member", 1)
 			delay := transport.Delay{Jitter: time.Duration(seed/9%3) * 10 * time.Millisecond}
 			config := broker.Config{CacheBytes: 128 << 10, AnnounceDelay: delay, LinkDelay: delay}

@@ -23,18 +23,22 @@ var discardLogger = slog.New(slog.DiscardHandler)
 // testWorld runs real servers and brokers over scripted members.
 type testWorld struct {
 	*simulated.World
-	t *testing.T
+	t       *testing.T
+	members []*scriptedMember
 }
 
-func newTestWorld(t *testing.T) *testWorld { return &testWorld{simulated.NewWorld(1), t} }
+func newTestWorld(t *testing.T) *testWorld { return &testWorld{World: simulated.NewWorld(1), t: t} }
 
 // scriptedMember is a server.Backend whose history the test writes.
 type scriptedMember struct {
 	// answersCommits acknowledges each commit at once, without applying it.
 	answersCommits bool
-	process        *simulated.Process
-	loop           *simulated.Loop
-	server         *server.Server
+	// isRolledBack makes ReadIndex ignore the versions that only other members of the store have.
+	isRolledBack bool
+	world        *testWorld
+	process      *simulated.Process
+	loop         *simulated.Loop
+	server       *server.Server
 
 	// history holds the tree of each version, and oldestVersion the first that has not expired.
 	history       []tree.Tree
@@ -60,7 +64,8 @@ type scriptedMember struct {
 }
 
 func (w *testWorld) startMember(name string, store kv.StoreID) *scriptedMember {
-	m := &scriptedMember{history: []tree.Tree{tree.New(1)}}
+	m := &scriptedMember{world: w, history: []tree.Tree{tree.New(1)}}
+	w.members = append(w.members, m)
 	m.process = w.NewProcess(event.Peer{Role: event.RoleMember, Name: name})
 	m.loop = m.process.NewLoop()
 	m.server = server.New(m.loop, m, server.Options{Logger: discardLogger})
@@ -163,7 +168,13 @@ func (m *scriptedMember) Unpin(version uint64) {
 
 func (m *scriptedMember) ReadIndex(_ *wire.ReadIndex, done func(*wire.ReadIndexReply, error)) {
 	m.confirmCount++
-	done(&wire.ReadIndexReply{Version: uint64(len(m.history) - 1)}, nil)
+	reply := &wire.ReadIndexReply{}
+	for _, member := range m.world.members {
+		if member == m || member.server.Store() == m.server.Store() && !m.isRolledBack {
+			reply.Version = max(reply.Version, uint64(len(member.history)-1))
+		}
+	}
+	done(reply, nil)
 }
 
 // Commit never completes, like a commit whose leader has died.

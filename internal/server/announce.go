@@ -141,6 +141,7 @@ func (a *announcer) announce(c *connection) {
 		announce.FallbackRoot = fallback.Root
 	}
 	a.sendNewPolicy(c)
+	a.sendNewTimelines(c)
 	c.send(0, announce)
 }
 

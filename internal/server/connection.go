@@ -33,6 +33,8 @@ type connection struct {
 	hasPolicySubscription bool
 	isStandby             bool
 	sentPolicy            *kv.Policy
+	sentTimelines         *wire.Timelines
+	evidence              *openEvidence // may be nil
 	// With namesUsers, the child has only the grants of grantUsers. A subscriber gets no announcement while awaitsUsers.
 	namesUsers, awaitsUsers bool
 	grantUsers              []uint32

@@ -55,6 +55,8 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 	case !c.hasHello && messageType == wire.TypeHello:
 		c.hasHello = true
 		return s.handleHello(c, id, body)
+	case c.isWelcomed && messageType == wire.TypeEvidence:
+		return s.handleEvidence(c, body)
 	case !c.isWelcomed || id == 0:
 		return wire.ErrMalformed
 	case messageType == wire.TypeUnpin:
@@ -160,17 +162,20 @@ func startRequest[M any, P interface {
 	}
 	message := P(new(M))
 	// The backend has copied a commit by the time that serve returns.
-	if len(body) <= event.MaxCopiedFrameBytes && (message.Type() != wire.TypeCommit || c.account != nil) {
+	if len(body) <= event.MaxCopiedFrameBytes && (message.Type() != wire.TypeCommit || c.account != nil || c.evidence != nil) {
 		body = bytes.Clone(body)
 	}
 	if err := s.codec.Parse(body, message); err != nil {
 		return err
 	}
 	r := s.requests.add(c, id, message, len(body))
-	if c.account == nil {
-		serve(r, message)
-	} else {
+	switch {
+	case c.account != nil:
 		s.serveRestricted(r, message, func() { serve(r, message) })
+	case c.evidence != nil && (message.Type() == wire.TypeCommit || message.Type() == wire.TypeReadIndex):
+		s.serveAfterEvidence(r, func() { serve(r, message) })
+	default:
+		serve(r, message)
 	}
 	return nil
 }
@@ -253,6 +258,7 @@ func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 		s.announcer.startNamedUsers(c)
 	}
 	s.announcer.sendNewPolicy(c)
+	s.announcer.sendNewTimelines(c)
 	welcome := wire.Welcome{Store: s.Store(), Head: s.announcer.describeHead(), Revision: c.revision}
 	if c.isBroker() && c.revision >= wire.RevisionCapacity && s.Store() != 0 {
 		welcome.Succession = s.Head.Succession
@@ -274,6 +280,8 @@ func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 	}
 	if c.isBroker() {
 		s.announcer.startHeartbeats(s.loop.TurnTime())
+		// Requests can precede the wire.Evidence, and a broker below wire.RevisionIntegrity sends none.
+		s.addEvidence(c, wire.Evidence{Head: hello.Since})
 	}
 }
 

@@ -57,8 +57,9 @@ type Head struct {
 	Store    kv.StoreID
 	Policy   *kv.Policy
 	logIndex uint64
-	// Succession describes Store. The server's owner sets it.
+	// Succession describes Store, and Timelines, which may be nil, the history of Snapshot. The server's owner sets both before the head that they describe.
 	Succession wire.Succession
+	Timelines  *wire.Timelines
 }
 
 // Version returns the version of the snapshot.

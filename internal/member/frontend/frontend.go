@@ -102,6 +102,7 @@ func (s *Frontend) handleUpdate(update *statemachine.Update) {
 		from = update.Version
 	}
 	server.DescribeChanges(&s.changes, update.Store, from, update.Version, update.Keys, update.Prefixes)
+	s.server.Head.Timelines = update.Timelines
 	s.server.SetPolicy(update.Policy)
 	s.publishHead()
 	s.server.PublishChanges(&server.Transition{
