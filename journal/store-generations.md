@@ -7,6 +7,8 @@ from a lineage of up to 32 store IDs, filled from `stores.log`, the witness dire
 Four rounds of fixes added about twenty journal entries, and three known issues remained, one of which lost commits.
 The inference cannot be completed: for two restores of one backup, the disks are the same in both orders.
 
+[A later entry](bootstrap-replacement.md) extends these rules to bootstraps.
+
 ## Rule
 
 1. A restore or a forced recovery creates a store of a higher generation, and writes that to the cluster file once the store serves.

@@ -124,6 +124,8 @@ typedef enum {
   TYPE_GRANT_USERS = 48,
   TYPE_RECEIPT = 49,
   TYPE_ROSTER = 60,
+  TYPE_TIMELINES = 61,
+  TYPE_EVIDENCE = 62,
 } message_type;
 
 // internal/model/wire.Mode

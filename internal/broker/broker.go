@@ -81,7 +81,10 @@ type backend struct {
 	survey.WaitLister
 }
 
-var _ server.BrokerBackend = (*backend)(nil)
+var (
+	_ server.BrokerBackend    = (*backend)(nil)
+	_ server.EvidenceReceiver = (*backend)(nil)
+)
 
 // Broker connects a server to its parent: it creates the parts, and applies the parent's announcements
 // to the caches and the server. Its loop owns all of its state.
@@ -112,6 +115,7 @@ func New(loop event.Loop, config Config) *Broker {
 	parts := &b.backend
 	b.server = server.New(loop, parts, config.Server)
 	b.server.SetRoster(config.Roster)
+	b.server.Head.Succession.Generation = config.Roster.GetMinGeneration()
 	b.upstream = upstream.New(loop, config.buildUpstreamConfig(), b.server.Head, b.server.Background, upstream.Callbacks{
 		AdoptParent: b.adoptParent, AdoptRoster: b.adoptRoster, ApplyAnnouncement: b.applyAnnouncement,
 		SetCommitsPaused: parts.setPaused, AnswerQuery: b.server.AnswerQuery,
@@ -144,8 +148,8 @@ func (b *Broker) ReadCached(user uint32, minimum kv.Token, keys [][]byte) (snaps
 }
 
 // adoptParent continues from the state of a new parent.
-func (b *Broker) adoptParent(welcome *wire.Welcome, policy *kv.Policy, isFaster bool) {
-	previousStore := b.server.Store()
+func (b *Broker) adoptParent(welcome *wire.Welcome, details upstream.HeadDetails, isFaster bool) {
+	previousStore, policy := b.server.Store(), details.Policy
 	keepsEntries := mutation.Enabled(mutation.KeepFilteredCache) && isFaster
 	if welcome.Store != previousStore {
 		b.resetEntries(welcome.Store)
@@ -162,6 +166,7 @@ func (b *Broker) adoptParent(welcome *wire.Welcome, policy *kv.Policy, isFaster 
 		return
 	}
 	b.backend.DropPins()
+	b.server.Head.Timelines = details.Timelines
 	b.server.SetPolicy(policy)
 	b.server.SetStore(welcome.Store, b.backend.OpenSnapshot(welcome.Head.Root), welcome.Head.LogIndex)
 	if previousStore == 0 && b.config.OnReady != nil {
@@ -181,10 +186,11 @@ func (b *Broker) resetEntries(store kv.StoreID) {
 	b.hasUncoveredEntries = false
 }
 
-func (b *Broker) applyAnnouncement(announce *wire.Announce, policy *kv.Policy) {
-	// The policy of a parent that is behind would be older than this broker's data.
+func (b *Broker) applyAnnouncement(announce *wire.Announce, details upstream.HeadDetails) {
+	// The details of a parent that is behind would be older than this broker's data.
 	if announce.Head.Root.Version >= b.server.Version() {
-		b.server.SetPolicy(policy)
+		b.server.Head.Timelines = details.Timelines
+		b.server.SetPolicy(details.Policy)
 	}
 	if b.hasUncoveredEntries && announce.Head.Root.Version > b.server.Version() {
 		b.resetEntries(b.server.Store())

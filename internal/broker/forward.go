@@ -7,6 +7,7 @@ import (
 	"holloway.example/rootcast/internal/broker/upstream"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/server"
 )
 
 // forwarder passes on the requests for which a broker keeps no state.
@@ -32,6 +33,14 @@ func (f *forwarder) IsParentLinkSlowerThan(limit time.Duration) bool {
 func (f *forwarder) ReadIndex(message *wire.ReadIndex, done func(*wire.ReadIndexReply, error)) {
 	upstream.Call(f.upstream.Parent(), message, done)
 }
+
+// ReportHistoryLoss implements server.EvidenceReceiver. The parent checks the evidence again, so only a member's own findings stop it.
+func (f *forwarder) ReportHistoryLoss(loss server.HistoryLoss) {
+	f.upstream.Parent().SendEvidence(&loss.Evidence)
+}
+
+// ObserveMinGeneration implements server.EvidenceReceiver. A child that refuses this broker's store dials the members itself.
+func (*forwarder) ObserveMinGeneration(uint64) {}
 
 // Arrive implements server.Backend.
 func (f *forwarder) Arrive(message *wire.ArrivalSets, done func(*wire.ArriveReply, error)) {

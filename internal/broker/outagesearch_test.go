@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,7 +61,7 @@ func (f *largeClusterFixture) expectMoveToMember(timeout time.Duration) {
 	f.t.Helper()
 	startTime := f.Now()
 	f.RunUntil(time.Minute, func() bool { return f.leaf.GetStats().ParentConnections > 1 })
-	if elapsed := f.Now() - startTime; elapsed > timeout || f.leafDialCount == 0 {
+	if elapsed := f.Now() - startTime; elapsed > timeout || !slices.Contains(fixtureMemberNames, f.leaf.GetStats().ParentName) {
 		f.t.Errorf("the parent is %q after %v, expected a member within %v", f.leaf.GetStats().ParentName, elapsed, timeout)
 	}
 }

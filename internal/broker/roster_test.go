@@ -40,6 +40,12 @@ func TestBrokerLearnsMembersThroughRelayAndNeverGoesBack(t *testing.T) {
 	outdated.Denials = wire.Denials{{Name: "lost", MinGeneration: 1}}
 	second.announceRoster(outdated)
 	first.announceRoster(buildRoster(1, 0, 2, "kv2"))
+	if w.Run(15 * time.Second); learned.Version != 2 {
+		t.Errorf("beside a member with version 1, the leaf has learned %+v, expected version 2", learned)
+	}
+	current := buildRoster(1, 0, 2, "kv2")
+	current.Denials = outdated.Denials
+	second.announceRoster(current)
 	w.expectParent(relay, "kv2")
 	if learned.Version != 2 || learned.Denials.GetMinGeneration("lost") != 1 {
 		t.Errorf("the leaf has learned %+v, expected version 2 and the denial", learned)
@@ -94,4 +100,31 @@ func TestRosterOfRefusedStoreIsIgnored(t *testing.T) {
 	w.startBroker("leaf", broker.Config{OnRoster: func(roster *wire.Roster) { t.Errorf("the broker has learned %+v", roster) }}, "kv1", "kv2", "kv3")
 	live.process.Kill(false)
 	w.expectLeafStore(1)
+}
+
+func TestRestartedBrokerLearnsRosterOfEarlierStore(t *testing.T) {
+	w := newTestWorld(t)
+	current := buildRoster(1, 5, 1, "kv1")
+	current.Denials = wire.Denials{{Name: "lost", MinGeneration: 1}}
+	w.startSuccessor("kv1", 1, 5, "kv1").announceRoster(current)
+	w.startBroker("relay", broker.Config{Roster: buildRoster(2, 6, 3, "kv1")}, "kv1")
+	var learned *wire.Roster
+	w.startBroker("leaf", broker.Config{OnRoster: func(roster *wire.Roster) { learned = roster }}, "relay")
+	if w.Run(time.Second); learned.GetDenials().GetMinGeneration("lost") != 1 {
+		t.Errorf("the leaf has learned %+v, expected the denial", learned)
+	}
+}
+
+func TestBrokerLeavesHealthyParentForSuccessorOnMembersOfItsFile(t *testing.T) {
+	for _, members := range []string{"kv4 kv5 kv6", "kv3"} {
+		w := newTestWorld(t)
+		w.startSuccessor("kv1", 1, 5, "kv1 kv3")
+		names := strings.Fields(members)
+		w.startBroker("b2", broker.Config{Name: "b2", Roster: buildRoster(1, 5, 0, "kv1 kv3")}, names...)
+		w.startBroker("leaf", broker.Config{}, "b2")
+		w.expectLeafStore(1)
+		w.startSuccessor(names[0], 2, 6, members)
+		w.Run(15 * time.Second)
+		w.expectLeafStore(2)
+	}
 }

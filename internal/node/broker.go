@@ -40,7 +40,7 @@ type brokerSettings struct {
 	config      broker.Config
 	credentials *credentials.Credentials
 	depth       int
-	clusterID   kv.StoreID
+	rosterFile  rosterfile.File
 	resources   brokerResources
 	// listenAddress is empty unless the broker is a relay.
 	listenAddress string
@@ -70,9 +70,7 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	p := &brokerProcess{options: &options}
 	options.Broker.GetExpiry = func() kv.Expiry { return p.rosters.authenticator.GetExpiry() }
 	options.Broker.Name, options.Broker.DialAddresses = options.Name, options.PeerAddresses
-	options.Broker.OnRoster = func(roster *rosterfile.Roster) {
-		p.rosters.updateRoster(func(latest *rosterfile.Roster) *rosterfile.Roster { return latest.Merge(roster) })
-	}
+	options.Broker.OnRoster = func(roster *rosterfile.Roster) { p.rosters.followRoster(roster) }
 	settings, err := options.loadSettings(false)
 	if err != nil || options.ShouldOnlyCheck {
 		return err
@@ -91,10 +89,7 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	}
 	defer metrics.close()
 
-	p.rosters = newRosterKeeper(settings.credentials, settings.depth, rosterfile.File{
-		Path:  filepath.Join(cmp.Or(options.StateDirectory, filepath.Dir(options.SocketPath)), options.Name+rosterfile.Extension),
-		Scope: settings.clusterID.String(),
-	})
+	p.rosters = newRosterKeeper(settings.credentials, settings.depth, settings.rosterFile)
 	defer p.closeLoops()
 	if err := p.startLoops(settings); err != nil {
 		return err
@@ -186,6 +181,7 @@ func (p *brokerProcess) reload() (*credentials.Credentials, error) {
 		resources.loopCount = len(p.loops)
 	}
 	settings.resources.limitRuntime()
+	p.rosters.file = settings.rosterFile
 	p.rosters.setCredentials(settings.credentials, settings.depth)
 	for index, loop := range p.loops {
 		loop.SetWaitMode(settings.resources.getWaitMode())
@@ -207,7 +203,14 @@ func (o *BrokerOptions) loadSettings(isReload bool) (*brokerSettings, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := &brokerSettings{config: o.BuildBrokerConfig(cluster, self), depth: self.Depth, clusterID: cluster.StoreID, resources: o.planResources(self, defaultProcCount)}
+	settings := &brokerSettings{config: o.BuildBrokerConfig(cluster, self), depth: self.Depth, resources: o.planResources(self, defaultProcCount)}
+	settings.rosterFile = rosterfile.File{
+		Path:  filepath.Join(cmp.Or(o.StateDirectory, filepath.Dir(o.SocketPath)), o.Name+rosterfile.Extension),
+		Scope: cluster.StoreID.String(), ClusterGeneration: cluster.StoreGeneration,
+	}
+	for _, listed := range cluster.Members {
+		settings.rosterFile.ClusterMembers = append(settings.rosterFile.ClusterMembers, listed.Name)
+	}
 	if self.IsRelay {
 		settings.listenAddress = o.getListenAddress(self.Address)
 	}

@@ -44,6 +44,8 @@ func (o *Options) waitForReloadRequest(ctx context.Context, rosters *rosterKeepe
 			return false
 		case <-rosters.changes:
 			rosters.applyChanges()
+		case <-rosters.retries:
+			rosters.applyChanges()
 		case <-o.ReloadRequests:
 			return true
 		}

@@ -4,14 +4,18 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"holloway.example/rootcast/internal/node/credentials"
 	"holloway.example/rootcast/internal/node/rosterfile"
 	"holloway.example/rootcast/internal/platform/transport"
 )
 
+// saveRetryInterval separates the attempts to save a roster.
+const saveRetryInterval = time.Second
+
 // rosterKeeper passes the rosters from a node's loops to its authenticator and its roster file, both of which block.
-// Only getRoster and updateRoster are safe from any goroutine.
+// Only getRoster, followRoster and updateRoster are safe from any goroutine.
 type rosterKeeper struct {
 	authenticator *transport.Authenticator
 	// credentials and depth are from the node's files.
@@ -20,11 +24,15 @@ type rosterKeeper struct {
 	// file has no Path on a member, whose log holds the denials.
 	file    rosterfile.File
 	applied *rosterfile.Roster
+	// retries is nil unless the last save has failed.
+	retries <-chan time.Time
 	// changes has an element while latest may differ from applied.
 	changes chan struct{}
 
 	mutex  sync.Mutex
 	latest *rosterfile.Roster
+	// followedGeneration is the highest that followRoster has been given.
+	followedGeneration uint64
 }
 
 // newRosterKeeper ignores an unusable file, because the store sends its contents again.
@@ -45,6 +53,17 @@ func (k *rosterKeeper) getRoster() *rosterfile.Roster {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	return k.latest
+}
+
+// followRoster takes the roster of one of a broker's loops, which may still be in a store that another loop has left.
+func (k *rosterKeeper) followRoster(roster *rosterfile.Roster) {
+	k.updateRoster(func(latest *rosterfile.Roster) *rosterfile.Roster {
+		if roster.Generation < k.followedGeneration {
+			return latest.Follow(&rosterfile.Roster{Denials: roster.Denials})
+		}
+		k.followedGeneration = roster.Generation
+		return latest.Follow(roster)
+	})
 }
 
 func (k *rosterKeeper) updateRoster(update func(latest *rosterfile.Roster) *rosterfile.Roster) {
@@ -68,10 +87,10 @@ func (k *rosterKeeper) setCredentials(loaded *credentials.Credentials, depth int
 	}
 }
 
-// applyChanges enforces the latest roster, and then saves it.
+// applyChanges enforces the latest roster, and then saves it. It repeats a save that has failed.
 func (k *rosterKeeper) applyChanges() {
 	previous := k.applied
-	if k.applied = k.getRoster(); k.applied == previous {
+	if k.applied = k.getRoster(); k.applied == previous && k.retries == nil {
 		return
 	}
 	if !slices.Equal(previous.GetDenials(), k.applied.Denials) {
@@ -81,7 +100,13 @@ func (k *rosterKeeper) applyChanges() {
 	if k.file.Path == "" {
 		return
 	}
-	if err := k.file.Save(k.applied); err != nil {
-		slog.Error("cannot save the members and denials, so the next start relies on the cluster file; check --state-dir", "error", err)
+	err, isRetry := k.file.Save(k.applied), k.retries != nil
+	if k.retries = nil; err != nil {
+		k.retries = time.After(saveRetryInterval)
+	}
+	if err != nil && !isRetry {
+		slog.Error("cannot save the members and denials; until a retry succeeds, the next start relies on older ones; check --state-dir", "error", err)
+	} else if err == nil && isRetry {
+		slog.Info("saved the members and denials")
 	}
 }

@@ -74,6 +74,7 @@ func (u *Upstream) updateLinks() {
 		if len(u.candidates) == 0 && now >= u.nextRebalance && pause == 0 {
 			u.dialPreferredParent()
 		}
+		u.probeFileMember(now)
 	case health == withoutQuorum && now < u.outage.resumeTime:
 		delay = min(u.outage.resumeTime-now, server.HeartbeatInterval)
 	case len(u.candidates) == maxCandidateCount, len(u.candidates) > 0 && (u.parent == nil || u.getPass() > 2):
@@ -263,7 +264,7 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		return
 	}
 	u.removeCandidate(l)
-	switch storeErr := u.checkStore(l, welcome.Succession); {
+	switch storeErr := cmp.Or(u.checkStore(l, welcome.Succession), u.checkHistory(l)); {
 	case l.store == 0 && u.parent == nil && (u.rootless == nil || len(u.rootless.calls) == 0):
 		u.rootless.close(errReplaced)
 		u.rootless = l
@@ -299,8 +300,9 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		u.counters.ParentConnections++
 		if l.store != u.head.Store {
 			u.standbys.reset(len(u.config.Parents), errStoreChanged)
+			u.standbys.newestVersion = 0
 		}
-		u.callbacks.AdoptParent(welcome, l.policy, l == u.faster)
+		u.callbacks.AdoptParent(welcome, l.describeHead(), l == u.faster)
 	}
 	u.updateLinks()
 }
@@ -308,8 +310,13 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 func (u *Upstream) handleAnnounce(l *Link, announce *wire.Announce, hasLeaderChanged bool) {
 	switch l {
 	case u.parent:
+		if err := u.checkHistory(l); err != nil {
+			u.refuseStore(l, err)
+			u.updateLinks()
+			return
+		}
 		u.recordQuorumTime()
-		u.announcements.receive(announce, l.policy, u.config.AnnounceDelay, u.config.Random)
+		u.announcements.receive(announce, l.describeHead(), u.config.AnnounceDelay, u.config.Random)
 		u.standbys.checkSampledFetch(l)
 		// Heartbeats restart the timer before it is due, so that it never wakes an idle broker.
 		if hasLeaderChanged || l.getHealth() != healthy || l.lastHeard-u.updateTime >= server.HeartbeatInterval {
@@ -349,7 +356,7 @@ func (u *Upstream) handleSlowFrame(l *Link) {
 func (u *Upstream) isBetterParent(candidate *Link, welcome *wire.Welcome) bool {
 	health, currentHealth := candidate.getHealth(), u.parent.getHealth()
 	switch store := u.head.Store; {
-	case candidate.store == 0:
+	case candidate.store == 0, candidate.isProbe && (candidate.store == store || !u.isSuccessor(welcome)):
 		return false
 	case store != 0 && candidate.store != store:
 		// Only a group that has a majority may replace the store.
@@ -361,7 +368,7 @@ func (u *Upstream) isBetterParent(candidate *Link, welcome *wire.Welcome) bool {
 		return health < currentHealth && candidate.quorumAge < u.parent.quorumAge-MaxQuorumAge/2 && !u.waitsForRelay(candidate)
 	case candidate == u.faster:
 		return health <= currentHealth
-	case currentHealth <= lagging && welcome.Head.Root.Version < candidate.dialVersion:
+	case currentHealth <= lagging && welcome.Head.Root.Version < candidate.evidence.Head.Version:
 		// Its version is below this broker's, so it could answer no fetch.
 		return false
 	case currentHealth == lagging:

@@ -45,6 +45,7 @@ type pendingCall struct {
 // linkObserver receives the events of links other than replies.
 type linkObserver interface {
 	Parent() *Link
+	collectEvidence() wire.Evidence
 	handleWelcome(l *Link, welcome *wire.Welcome)
 	handleAnnounce(l *Link, announce *wire.Announce, hasLeaderChanged bool)
 	handleRoster(l *Link, roster *wire.Roster)
@@ -119,8 +120,12 @@ type Link struct {
 	// sampledAt is when it was sent, or when a large frame last made progress.
 	sampledCallID uint64
 	sampledAt     time.Duration
-	// dialVersion is this broker's version when it dialed.
-	dialVersion uint64
+	// evidence is this broker's when it dialed.
+	evidence wire.Evidence
+	// timelines, which may be nil, describes the peer's last reported head.
+	timelines *wire.Timelines
+	// isProbe is set if the link may become the parent only for a successor of the broker's store.
+	isProbe bool
 	// confirmedStore, unless zero, is a store whose majority answered a request through this peer just before the dial.
 	confirmedStore kv.StoreID
 }
@@ -153,11 +158,10 @@ func (d *dialer) dial(parentIndex int, kind linkKind) *Link {
 	if kind == leaderLink {
 		l.conn.LimitWriteInterval(time.Duration(max(d.config.MemberChildCount, 1)) * leaderWriteInterval)
 	}
-	since := kv.Token{Store: d.head.Store, Version: d.head.Version()}
-	l.dialVersion, l.namesUsers = since.Version, kind != bulkLink && d.config.FilterGrants
+	l.evidence, l.namesUsers = d.observer.collectEvidence(), kind != bulkLink && d.config.FilterGrants
 	l.send(wire.Revision, &wire.Hello{
 		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: kind != bulkLink, NamesUsers: l.namesUsers,
-		IsStandby: kind == standbyLink, Since: since, Filter: d.config.FilterAnnouncements,
+		IsStandby: kind == standbyLink, Since: l.evidence.Head, Filter: d.config.FilterAnnouncements,
 	})
 	return l
 }
@@ -263,6 +267,7 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 		l.isWelcomed, l.store, l.quorumAge = true, welcome.Store, welcome.Head.QuorumAge
 		l.leaderName, l.revision = welcome.Head.Leader, welcome.Revision
 		l.version, l.versionTime = welcome.Head.Root.Version, l.lastHeard
+		l.SendEvidence(&l.evidence)
 		l.sendGrantUsers()
 		l.observer.handleWelcome(l, &welcome)
 	case messageType == wire.TypeSurveyQuery, messageType == wire.TypeUsageQuery:
@@ -281,6 +286,9 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 			return err
 		}
 		l.observer.handleRoster(l, roster)
+	case messageType == wire.TypeTimelines:
+		l.timelines = new(wire.Timelines)
+		return l.codec.Parse(body, l.timelines)
 	case messageType == wire.TypePolicy:
 		var message wire.PolicyDelta
 		if err := l.codec.Parse(body, &message); err != nil {

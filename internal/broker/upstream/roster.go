@@ -3,6 +3,7 @@ package upstream
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -66,13 +67,28 @@ func (u *Upstream) skipsParent(index int) bool {
 	return u.config.isFormerMember(index) && (completedPassCount == 0 || (index+completedPassCount)%u.config.formerMemberCount != 0)
 }
 
+// probeFileMember dials the next member of the cluster file, while that differs from the roster and a member is a healthy parent.
+// The file may be the newer one, and describe a store that has replaced the parent's. The probe takes no candidate's place.
+func (u *Upstream) probeFileMember(now time.Duration) {
+	listed := u.fileConfig.Parents
+	if u.config.formerMemberCount == 0 && len(u.config.Parents) == len(listed) || now < u.nextProbeTime || u.overdueCandidate != nil || u.parent.IsToRelay() {
+		return
+	}
+	u.probeCount++
+	next := listed[u.probeCount%len(listed)]
+	if index := slices.Index(u.config.Parents, next); index >= 0 && !next.IsRelay && index != u.parent.parentIndex && u.roster.Denials.GetMinGeneration(next.Name) == 0 {
+		u.overdueCandidate, u.nextProbeTime = u.dial(index, parentLink), now+u.addJitter(rebalanceInterval)
+		u.overdueCandidate.isProbe = true
+	}
+}
+
 // handleRoster trusts only the parent, whose store has passed checkStore.
 func (u *Upstream) handleRoster(l *Link, received *wire.Roster) {
 	previous := u.roster
 	if l != u.parent || received.Store != l.store {
 		return
 	}
-	if u.roster = previous.Merge(received); u.roster == previous {
+	if u.roster = previous.Follow(received); u.roster == previous {
 		return
 	}
 	u.callbacks.AdoptRoster(u.roster)

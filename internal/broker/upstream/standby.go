@@ -329,7 +329,7 @@ func (s *standbySet) reset(parentCount int, reason error) {
 	for _, candidate := range s.standbys {
 		candidate.link.close(reason)
 	}
-	s.standbys, s.newestVersion = make([]standby, parentCount), 0
+	s.standbys = make([]standby, parentCount)
 }
 
 func (s *standbySet) getNewestVersion() uint64 { return max(s.newestVersion, s.head.Version()) }

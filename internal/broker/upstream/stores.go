@@ -12,20 +12,21 @@ import (
 
 // checkStore returns an error if the broker must not adopt the store that l offers.
 //
-// The broker never goes below the generation of its cluster file or of its store. It leaves its store for a higher one
+// The broker never goes below the generation of its cluster file or of its store, or below wire.Roster.GetMinGeneration.
+// It leaves its store for a higher one
 // with an outdated file, but only if that store has most members of the file or of the roster: any other may be a trial on a former member.
 // A relay has made that check, and omits the members. A member that only the roster lists leads only to the roster's store, or to such a successor.
 func (u *Upstream) checkStore(l *Link, offered wire.Succession) error {
 	if l.store == u.head.Store {
 		offered.Generation = max(offered.Generation, u.head.Succession.Generation)
 	}
-	minGeneration := max(u.config.StoreGeneration, u.head.Succession.Generation)
+	minGeneration := u.getMinGeneration()
 	switch {
 	case offered.Generation < minGeneration && l.GetRevision() < wire.RevisionCapacity:
 		return errors.New("it runs release 0.8.0, which reports no generation; upgrade it")
 	case offered.Generation < minGeneration:
 		return fmt.Errorf("its store has generation %d, and was replaced by one of generation %d; "+
-			"if it is the store in use, give this broker the members' cluster file, and restart it", offered.Generation, minGeneration)
+			"if it is the store in use, set store_generation = %[1]d in the cluster file, give this broker that file, and restart it", offered.Generation, minGeneration)
 	}
 	learnedNames := wire.ListNames(u.roster.ListMembers(u.config.StoreGeneration))
 	isLearnedSuccessor := learnedNames != nil && offered.Generation > u.roster.Generation && countShared(offered, learnedNames) > len(learnedNames)/2
@@ -50,6 +51,10 @@ func (u *Upstream) checkStore(l *Link, offered wire.Succession) error {
 			offered.Generation, sharedCount, len(listedNames))
 	}
 	return nil
+}
+
+func (u *Upstream) getMinGeneration() uint64 {
+	return max(u.config.StoreGeneration, u.head.Succession.Generation)
 }
 
 // countShared returns the number of names that are members of the offered store.

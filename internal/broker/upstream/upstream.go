@@ -42,9 +42,9 @@ type Config struct {
 // Callbacks receives what the parent sends without a request.
 type Callbacks struct {
 	// AdoptParent is called when a link has become the parent. isFaster is set if it was dialed for its latency.
-	AdoptParent func(welcome *wire.Welcome, policy *kv.Policy, isFaster bool)
+	AdoptParent func(welcome *wire.Welcome, details HeadDetails, isFaster bool)
 	// ApplyAnnouncement must not retain announce.
-	ApplyAnnouncement func(announce *wire.Announce, policy *kv.Policy)
+	ApplyAnnouncement func(announce *wire.Announce, details HeadDetails)
 	// AdoptRoster receives all that the broker has learned, whenever that changes.
 	AdoptRoster func(*wire.Roster)
 	// SetCommitsPaused reports whether an electionPause is in effect.
@@ -124,6 +124,7 @@ type Upstream struct {
 	candidates           []*Link // oldest first
 	// overdueCandidate, which may be nil, has timed out and stays open until heartbeatTimeout, while the pass continues.
 	// Without it, handshakes that all take longer than dialTimeout would all be abandoned for several passes.
+	// Beside a healthy parent, it is the link of probeFileMember.
 	overdueCandidate *Link
 	// faster is the last element of candidates that was dialed for its latency.
 	faster *Link
@@ -138,6 +139,9 @@ type Upstream struct {
 	nextDialTime time.Duration
 	// nextRebalance is when to dial the preferred parent, if the parent is another.
 	nextRebalance time.Duration
+	// nextProbeTime and probeCount belong to probeFileMember.
+	nextProbeTime time.Duration
+	probeCount    int
 	// rebalanceCount counts those dials since the parent changed.
 	rebalanceCount int
 	// returnBackoff delays them after a move to a faster parent.
@@ -271,7 +275,7 @@ func (u *Upstream) Reconfigure(config Config) {
 		l.parentIndex = slices.Index(config.Parents, u.config.Parents[l.parentIndex])
 	}
 	u.config = config
-	u.dialCount, u.nextDialTime, u.nextRebalance = 0, 0, 0
+	u.dialCount, u.nextDialTime, u.nextRebalance, u.nextProbeTime = 0, 0, 0, 0
 	u.updateLinks()
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/event/simulated"
@@ -17,7 +16,10 @@ import (
 // welcomeHandler answers a Hello with a Welcome that names the leader.
 type welcomeHandler struct{ conn event.Conn }
 
-func (h welcomeHandler) HandleFrame([]byte) {
+func (h welcomeHandler) HandleFrame(frame []byte) {
+	if wire.Type(frame[0]) != wire.TypeHello {
+		return
+	}
 	h.conn.Send(new(wire.Codec).AppendFrame(nil, 0, &wire.Welcome{Revision: wire.Revision, Store: 1, Head: wire.Head{Leader: "leader"}}))
 }
 
@@ -36,7 +38,7 @@ func TestOnlyATopRelayLeavesTheLeader(t *testing.T) {
 		var adopted []string
 		var u *Upstream
 		u = New(loop, config, head, nil, Callbacks{
-			AdoptParent: func(welcome *wire.Welcome, _ *kv.Policy, _ bool) {
+			AdoptParent: func(welcome *wire.Welcome, _ HeadDetails, _ bool) {
 				head.Store, adopted = welcome.Store, append(adopted, u.Parent().GetParentName())
 			},
 			SetCommitsPaused: func(bool) {},

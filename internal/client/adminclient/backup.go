@@ -34,6 +34,7 @@ func (c *Client) OpenBackup(ctx context.Context) (*BackupSource, error) {
 			candidate := &candidates[index]
 			source, err := c.pollBackup(ctx, target, request, candidate)
 			if err == nil {
+				c.learnRoster(ctx)
 				return source, nil
 			}
 			if isIncompatible(err) {

@@ -32,6 +32,8 @@ type Client struct {
 	tlsConfig *tls.Config
 	// replyTimeout, unless zero, bounds the wait for each frame of a reply. Set it only for requests that are safe to repeat.
 	replyTimeout time.Duration
+	// boundStore, unless zero, is the only store that may execute a request.
+	boundStore kv.StoreID
 	// memberIndex is the member that callLeader asks first. It follows redirects, and advances past each one that fails.
 	memberIndex *atomic.Int32
 	roster      *rosterCache
@@ -158,10 +160,16 @@ func (c *Client) callWithRedirect(ctx context.Context, members []config.Member, 
 	return target, err
 }
 
+func (c *Client) buildRequestFrame(request admin.Request) (*admin.RequestFrame, error) {
+	frame, err := admin.NewRequestFrame(request)
+	frame.Condition = c.buildCondition(request)
+	return frame, err
+}
+
 // callMember sends request, as JSON, to target once. receive may be nil. The error
 // matches kv.ErrOutcomeUnknown if the connection failed after the request was sent.
 func (c *Client) callMember(ctx context.Context, target config.Member, request admin.Request, receive dataReceiver) error {
-	frame, err := admin.NewRequestFrame(request)
+	frame, err := c.buildRequestFrame(request)
 	if err != nil {
 		return err
 	}
@@ -174,6 +182,7 @@ func (c *Client) callMember(ctx context.Context, target config.Member, request a
 	stream.sendFrame(encodeFrame(nil, frame))
 	if err = stream.receiveAll(receive); err == nil {
 		c.followStamp(ctx, target, stream.receiveStamp())
+		c.roster.save()
 	}
 	return err
 }

@@ -77,14 +77,17 @@ func (c *Client) requestForce(ctx context.Context, selectedStore kv.StoreID) (*f
 		return nil, err
 	}
 	selection := rejoin.Selection{Store: selectedStore, Generation: c.cluster.StoreGeneration}
+	// A broker may have followed any store, so its generation selects no log.
+	var brokerGeneration uint64
 	for _, report := range reports {
 		selection.Generation = max(selection.Generation, report.findRow(report.Name).CurrentGeneration)
+		brokerGeneration = max(brokerGeneration, report.brokerGeneration)
 	}
 	if err := checkSelection(selection, reports); err != nil {
 		return nil, err
 	}
 	request := admin.ForceRequest{
-		NewStore: config.NewStoreID(), NewGeneration: kv.ComputeNextGeneration(selection.Generation, time.Now()), Selection: selection,
+		NewStore: config.NewStoreID(), NewGeneration: kv.ComputeNextGeneration(max(selection.Generation, brokerGeneration), time.Now()), Selection: selection,
 	}
 	refusals := []error{errors.New("no member accepted the forced recovery, and nothing changed")}
 	for _, voter := range reports {
@@ -113,7 +116,9 @@ func (c *Client) requestForce(ctx context.Context, selectedStore kv.StoreID) (*f
 type memberReport struct {
 	config.Member
 	rows []kv.MemberStatus // the members that it knows; nil if err is set
-	err  error
+	// brokerGeneration is 0 if the member has none.
+	brokerGeneration uint64
+	err              error
 }
 
 // findRow returns what the member knows about the one called name.
@@ -138,9 +143,9 @@ func (c *Client) collectReports(ctx context.Context) []memberReport {
 	var calls sync.WaitGroup
 	for index, member := range c.cluster.Members {
 		calls.Go(func() {
-			var status kv.Status
+			var status admin.MemberReport
 			err := c.callMember(ctx, member, admin.StatusRequest{}, decodeResult(&status))
-			reports[index] = memberReport{Member: member, rows: status.Members, err: err}
+			reports[index] = memberReport{Member: member, rows: status.Members, brokerGeneration: status.BrokerGeneration, err: err}
 		})
 	}
 	calls.Wait()

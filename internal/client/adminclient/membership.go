@@ -58,14 +58,17 @@ func (c *Client) TransferLeader(ctx context.Context, name string, reportWait Wai
 	return c.completeChange(ctx, request, reportWait)
 }
 
-// completeChange repeats request until it is complete.
+// completeChange repeats request until it is complete, and only in the store that has answered first. A restore may replace that while the change waits.
 func (c *Client) completeChange(ctx context.Context, request admin.Request, reportWait WaitReporter) (ChangeResult, error) {
 	c.replyTimeout = changeReplyTimeout
-	defer func() { c.replyTimeout = 0 }()
+	defer func() { c.replyTimeout, c.boundStore = 0, 0 }()
 	lastWaiting, refusalCount := "", 0
 	for hasChanged := false; ; hasChanged = true {
 		var progress admin.ChangeProgress
 		err := c.callLeader(ctx, request, decodeResult(&progress))
+		if stamp := c.roster.lastStamp.Load(); err == nil && c.boundStore == 0 && stamp != nil && stamp.AcceptsCondition {
+			c.boundStore = stamp.Store
+		}
 		refusalCount++
 		if !errors.Is(err, kv.ErrConditionFailed) {
 			refusalCount = 0

@@ -19,6 +19,9 @@ const (
 	restoreStepRecordCount = 1 << 14
 )
 
+// brokerReportTimeout outlasts the time between the dials of a broker that has no parent.
+const brokerReportTimeout = time.Second
+
 // RestoreBackup creates store from a backup on every member, waits until it serves, and returns its first token and its generation.
 // It calls onVerified once all members have verified the backup, before any of them writes it.
 func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, onVerified func()) (kv.Token, uint64, error) {
@@ -45,28 +48,33 @@ func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store
 	return kv.Token{Store: store, Version: max(reader.Description.Token.Version, request.FirstVersion)}, request.Generation, nil
 }
 
-// buildRestoreRequest also exceeds backupGeneration, because no cluster file names that of a bootstrap.
+// buildRestoreRequest also exceeds backupGeneration and those of the brokers and the saved roster, because no cluster file names that of a bootstrap.
 func (c *Client) buildRestoreRequest(ctx context.Context, store kv.StoreID, backupGeneration uint64) (admin.RestoreRequest, error) {
-	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}, FirstVersion: kv.ComputeFirstVersion(time.Now())}
+	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}}
 	for _, target := range c.cluster.Members {
 		request.Members[target.Name] = !target.IsLearner
 	}
-	generation := max(c.cluster.StoreGeneration, backupGeneration)
-	err := c.visitStartingMembers(ctx, func(target config.Member) error {
+	generation, hasBrokerReport := max(c.cluster.StoreGeneration, backupGeneration, c.roster.current.Load().GetMinGeneration()), false
+	readGenerations := func(target config.Member) error {
 		stream, err := c.openStream(ctx, target, admin.StatusRequest{})
 		if err != nil {
 			return err
 		}
 		defer stream.close()
-		var status kv.Status
+		var status admin.MemberReport
 		if err := stream.receiveAll(decodeResult(&status)); err != nil {
 			return err
 		}
-		generation = max(generation, status.FindCurrentGeneration())
+		generation = max(generation, status.FindCurrentGeneration(), status.BrokerGeneration)
+		hasBrokerReport = hasBrokerReport || status.BrokerGeneration != 0
 		report := memberReport{rows: status.Members}
 		return admin.CheckGenerationSupport(report.findRow(target.Name))
-	})
-	request.Generation = kv.ComputeNextGeneration(generation, time.Now())
+	}
+	err := c.visitStartingMembers(ctx, readGenerations)
+	for deadline := time.Now().Add(brokerReportTimeout); err == nil && !hasBrokerReport && time.Now().Before(deadline) && poll.Sleep(ctx, retryInterval); {
+		err = c.visitStartingMembers(ctx, readGenerations)
+	}
+	request.Generation, request.FirstVersion = kv.ComputeNextGeneration(generation, time.Now()), kv.ComputeFirstVersion(time.Now())
 	return request, err
 }
 

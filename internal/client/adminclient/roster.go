@@ -23,8 +23,11 @@ import (
 // rosterCache holds what the copies of a Client have learned from the store. It is safe for concurrent use.
 type rosterCache struct {
 	current atomic.Pointer[wire.Roster]
+	// lastStamp, which may be nil, is never replaced by one of a lower generation.
+	lastStamp atomic.Pointer[admin.RosterStamp]
 	// file has no Path if nothing is saved.
 	file       rosterfile.File
+	isUnsaved  atomic.Bool
 	fetchMutex sync.Mutex
 }
 
@@ -58,29 +61,68 @@ func (c *Client) listMembers(withFormer bool) (members []config.Member) {
 	return members
 }
 
+// buildCondition keeps request from a replaced store. Like a broker, the client never goes back while it runs, nor below its saved roster's minimum.
+func (c *Client) buildCondition(request admin.Request) admin.StoreCondition {
+	switch request.(type) {
+	case admin.StatusRequest, admin.ForceRequest, admin.RestoreRequest: // They serve the replacement of a store.
+		return admin.StoreCondition{}
+	}
+	condition := admin.StoreCondition{Store: c.boundStore, MinGeneration: c.roster.current.Load().GetMinGeneration()}
+	if stamp := c.roster.lastStamp.Load(); stamp != nil && stamp.AcceptsCondition {
+		condition.MinGeneration = max(condition.MinGeneration, stamp.Generation)
+	}
+	return condition
+}
+
+// recordStamp reports false for the stamp of a replaced store.
+func (r *rosterCache) recordStamp(stamp *admin.RosterStamp) bool {
+	for {
+		last := r.lastStamp.Load()
+		if stamp.Generation < r.current.Load().GetMinGeneration() || last != nil && stamp.Generation < last.Generation {
+			return false
+		} else if r.lastStamp.CompareAndSwap(last, stamp) {
+			return true
+		}
+	}
+}
+
 // followStamp fetches the roster from leader if stamp is ahead. It ignores failures, because each later reply repeats the stamp.
 func (c *Client) followStamp(ctx context.Context, leader config.Member, stamp admin.RosterStamp) {
-	known := c.roster.current.Load()
-	isAhead := stamp.Version > 0
-	if known != nil {
-		isAhead = known.IsBefore(stamp.Store, stamp.Generation, stamp.Version)
+	if stamp.Store == 0 || !c.roster.recordStamp(&stamp) {
+		return
 	}
+	known := c.roster.current.Load()
+	isAsInFile := known == nil && stamp.Version == 0 && stamp.Generation == c.cluster.StoreGeneration
 	// The lock also stops the recursion.
-	if stamp.Store == 0 || !isAhead || !c.roster.fetchMutex.TryLock() {
+	if isAsInFile || !known.IsOutdatedBy(&wire.Roster{Store: stamp.Store, Version: stamp.Version, IsBootstrapped: stamp.IsBootstrapped}) || !c.roster.fetchMutex.TryLock() {
 		return
 	}
 	defer c.roster.fetchMutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	fetched := new(wire.Roster)
-	if c.callMember(ctx, leader, admin.RosterRequest{}, decodeResult(fetched)) != nil {
+	if c.callMember(ctx, leader, admin.RosterRequest{}, decodeResult(fetched)) != nil || fetched.Store != stamp.Store {
 		return
 	}
-	merged := c.roster.current.Load().Merge(fetched)
-	c.roster.current.Store(merged)
-	if c.roster.file.Path != "" && merged != nil {
-		_ = c.roster.file.Save(merged) // In a read-only directory, each process learns again.
+	fetched.IsBootstrapped = stamp.IsBootstrapped
+	c.roster.current.Store(c.roster.current.Load().Follow(fetched))
+	c.roster.isUnsaved.Store(c.roster.file.Path != "")
+}
+
+// save repeats a failed save. In a read-only directory, each process learns again.
+func (r *rosterCache) save() {
+	if r.isUnsaved.Load() && r.fetchMutex.TryLock() {
+		defer r.fetchMutex.Unlock()
+		roster := r.current.Load()
+		r.isUnsaved.Store(roster != nil && r.file.Save(roster) != nil)
 	}
+}
+
+// learnRoster is for a command that would not otherwise reach the leader. It ignores failures.
+func (c *Client) learnRoster(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	_ = c.callLeader(ctx, admin.RosterRequest{}, nil)
 }
 
 // ListMemberNames asks the leader. It fails unless the store's feature level allows spares, replacements and denials.

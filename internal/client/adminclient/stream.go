@@ -40,7 +40,7 @@ type callStream struct {
 
 // openStream sends the request of a backup or a restore to target. The caller closes the stream.
 func (c *Client) openStream(ctx context.Context, target config.Member, request admin.Request) (*callStream, error) {
-	frame, err := admin.NewRequestFrame(request)
+	frame, err := c.buildRequestFrame(request)
 	if err != nil {
 		return nil, err
 	}

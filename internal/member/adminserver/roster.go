@@ -38,8 +38,11 @@ func (s *Server) encodeRosterStamp() []byte {
 	if !s.Supervisor.IsServing || !s.Supervisor.Node.IsLeader() || checkRosterLevel(s.Pipeline.Applied.Snapshot.Level) != nil {
 		return nil
 	}
-	roster := s.GetRoster()
-	data, err := json.Marshal(admin.RosterStamp{Store: roster.Store, Generation: roster.Generation, Version: roster.Version})
+	roster, acceptsCondition := s.GetRoster(), s.Pipeline.Applied.Snapshot.Level >= statemachine.LevelIntegrity
+	data, err := json.Marshal(admin.RosterStamp{
+		Store: roster.Store, Generation: roster.Generation, Version: roster.Version,
+		AcceptsCondition: acceptsCondition, IsBootstrapped: acceptsCondition && roster.IsBootstrapped,
+	})
 	if err != nil {
 		return nil
 	}

@@ -31,6 +31,8 @@ type Server struct {
 	Supervisor    *recovery.Supervisor
 	CollectStatus func(done func(kv.Status))
 	GetRoster     func() *wire.Roster
+	// BrokerGenerations is safe from any goroutine.
+	BrokerGenerations BrokerGenerations
 
 	// pending holds the proposed commands by tag. hasPending keeps the apply worker from waking the loop while it is empty.
 	pending             map[uint64]pendingCommand
@@ -119,9 +121,11 @@ func (s *Server) dispatchRequest(call *adminCall, frame []byte) {
 	isRequest := frame[0] == admin.ProtocolVersion && call.codec.Parse(frame, &request) == nil
 	index := slices.IndexFunc(handlers, func(h handler) bool { return isRequest && h.kind == request.Kind })
 	isSchedulerRequest := call.peer.Role == event.RoleScheduler && index >= 0 && handlers[index].servesSchedulers
-	switch {
+	switch storeErr := s.checkStore(request.Condition); {
 	case call.peer.Role != event.RoleAdmin && !isSchedulerRequest:
 		call.finish(kv.Errorf(kv.CodePermissionDenied, "certificate %q has role %q, expected %q", call.peer.Name, call.peer.Role, event.RoleAdmin))
+	case index >= 0 && storeErr != nil:
+		call.finish(storeErr)
 	case index >= 0:
 		handlers[index].serve(s, call, request.Body)
 	case isRequest:
@@ -132,7 +136,7 @@ func (s *Server) dispatchRequest(call *adminCall, frame []byte) {
 }
 
 func (s *Server) serveAdminStatus(call *adminCall, _ admin.StatusRequest) {
-	s.CollectStatus(func(status kv.Status) { finishWithResult(call, status) })
+	s.CollectStatus(func(status kv.Status) { finishWithResult(call, s.BrokerGenerations.describeStatus(status)) })
 }
 
 func (s *Server) serveForce(call *adminCall, request admin.ForceRequest) {

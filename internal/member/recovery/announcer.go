@@ -47,10 +47,11 @@ type announcer struct {
 }
 
 // holdsCurrentStore tells a store that is in use from the disk of a trial, or of an interrupted restore or forced recovery.
-// Serving shows that only after those two commands: a bootstrap does not check which machines it omits.
+// No command can check which machines a bootstrap omits, so this is what stops them. But a bootstrapped sole voter is one machine's mistake, and stops none.
 func (a *announcer) holdsCurrentStore() bool {
 	durable := &a.disk.Durable
-	return durable.HasLog() && (durable.Generation == a.Config.StoreGeneration || durable.Store == a.servedStore && durable.OriginTerm > 0)
+	hasReplacedOthers := durable.Store == a.servedStore && (durable.OriginTerm > 0 || a.known.CountVoters() > 1)
+	return durable.HasLog() && (durable.Generation == a.Config.StoreGeneration || hasReplacedOthers)
 }
 
 func (a *announcer) buildAnnouncement() *peernet.Announcement {

@@ -7,6 +7,7 @@ package admin
 import (
 	"encoding/json"
 
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 )
 
@@ -32,17 +33,33 @@ type Request interface {
 	Kind() string
 }
 
-// StatusRequest makes any member answer with a kv.Status.
+// StatusRequest makes any member answer with a MemberReport.
 type StatusRequest struct{}
 
 // Kind implements Request.
 func (StatusRequest) Kind() string { return "status" }
+
+// MemberReport answers a StatusRequest.
+type MemberReport struct {
+	kv.Status
+	// BrokerGeneration is the highest wire.Evidence.MinGeneration that the member's process has received.
+	BrokerGeneration uint64 `json:"broker_generation,omitempty"`
+}
+
+// StoreCondition restricts a request to a store. Every store meets the zero value.
+type StoreCondition struct {
+	// Store, unless zero, is the only store that may execute the request.
+	Store         kv.StoreID
+	MinGeneration uint64
+}
 
 // RequestFrame is an encoded Request.
 type RequestFrame struct {
 	Protocol uint8
 	Kind     string
 	Body     []byte
+	// Condition must be zero unless a RosterStamp has had AcceptsCondition.
+	Condition StoreCondition
 }
 
 // NewRequestFrame encodes request.
@@ -56,4 +73,8 @@ func (m *RequestFrame) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Protocol)
 	c.String(&m.Kind)
 	c.Bytes(&m.Body)
+	if c.HasTrailer(m.Condition != StoreCondition{}) {
+		wire.Uint(c, &m.Condition.Store)
+		c.Uint64(&m.Condition.MinGeneration)
+	}
 }

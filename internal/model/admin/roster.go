@@ -23,6 +23,9 @@ type RosterStamp struct {
 	Store      kv.StoreID `json:"store"`
 	Generation uint64     `json:"generation"`
 	Version    uint64     `json:"version"`
+	// AcceptsCondition means that every member can decode RequestFrame.Condition. IsBootstrapped implies it.
+	AcceptsCondition bool `json:"accepts_condition,omitempty"`
+	IsBootstrapped   bool `json:"bootstrapped,omitempty"`
 }
 
 // DenyRequest adds denials to the store. It is answered with a ChangeProgress.

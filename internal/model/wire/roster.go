@@ -88,6 +88,8 @@ type Roster struct {
 	Version uint64         `json:"version"`
 	Members []RosterMember `json:"members"`
 	Denials Denials        `json:"denials"`
+	// IsBootstrapped means that a bootstrap chose Generation, so no cluster file need name it. It is sent from RevisionIntegrity on.
+	IsBootstrapped bool `json:"bootstrapped,omitempty"`
 }
 
 // Type implements Message.
@@ -104,30 +106,50 @@ func (m *Roster) Code(c *Codec) {
 		c.Bool(&member.IsRecorded)
 	})
 	m.Denials.Code(c)
+	if c.HasTrailer(m.IsBootstrapped) {
+		c.Bool(&m.IsBootstrapped)
+	}
 }
 
-// IsBefore reports whether a roster with the given fields replaces the members of m. Stores of one generation have no order, so either replaces the other.
-func (m *Roster) IsBefore(store kv.StoreID, generation, version uint64) bool {
-	return store == m.Store && version > m.Version || store != m.Store && generation >= m.Generation
-}
-
-// Merge returns the later list of members with the denials of both, or m itself if next adds nothing. Either may be nil.
-func (m *Roster) Merge(next *Roster) *Roster {
-	if next == nil {
+// LimitToRevision returns m, or a copy without the fields that a receiver of revision does not know.
+func (m *Roster) LimitToRevision(revision uint32) *Roster {
+	if revision >= RevisionIntegrity || !m.IsBootstrapped {
 		return m
 	}
-	current := cmp.Or(m, new(Roster))
-	merged := *current
-	isLater := len(next.Members) > 0 && current.IsBefore(next.Store, next.Generation, next.Version)
-	if isLater {
-		merged = *next
+	limited := *m
+	limited.IsBootstrapped = false
+	return &limited
+}
+
+// IsOutdatedBy reports whether the members of next, which is of the store in use, replace those of m. m may be nil.
+func (m *Roster) IsOutdatedBy(next *Roster) bool {
+	if m == nil || len(m.Members) == 0 || next.Store != m.Store {
+		return true
 	}
-	denials, hasNewDenials := current.Denials.Merge(next.Denials)
-	if !isLater && !hasNewDenials {
+	return next.Version > m.Version || next.Version == m.Version && next.IsBootstrapped && !m.IsBootstrapped
+}
+
+// Follow returns the later list of members with the denials of both, or m itself if next adds nothing. m may be nil.
+// next must be of the store in use, whose members replace those of any other store.
+func (m *Roster) Follow(next *Roster) *Roster {
+	denials, hasNewDenials := m.GetDenials().Merge(next.Denials)
+	merged := *cmp.Or(m, new(Roster))
+	if len(next.Members) > 0 && m.IsOutdatedBy(next) {
+		merged = *next
+	} else if !hasNewDenials {
 		return m
 	}
 	merged.Denials = denials
 	return &merged
+}
+
+// GetMinGeneration returns the lowest generation that a node with the saved roster m, which may be nil, adopts after its restart.
+// The members' cluster files keep out the stores that a restore or a forced recovery has replaced, and nothing else does that for a bootstrap.
+func (m *Roster) GetMinGeneration() uint64 {
+	if m == nil || !m.IsBootstrapped {
+		return 0
+	}
+	return m.Generation
 }
 
 // ListMembers returns nil if m is nil, or of a store below minGeneration.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
@@ -24,16 +25,21 @@ const (
 // Roster is what a File holds.
 type Roster = wire.Roster
 
-// File is safe for concurrent use, also by several processes. Deleting it loses nothing that the store does not send again.
+// File is safe for concurrent use, also by several processes.
 type File struct {
 	Path string
 	// Scope identifies the cluster file. A roster that was saved with another Scope is ignored.
 	Scope string
+	// ClusterGeneration is the store_generation of the cluster file. A change of it is a decision, so it ends a saved wire.Roster.GetMinGeneration.
+	ClusterGeneration uint64
+	// ClusterMembers holds the names in the cluster file. A store that has always had those is saved without members, so a later file takes precedence.
+	ClusterMembers []string
 }
 
 type contents struct {
-	Format int    `json:"format"`
-	Scope  string `json:"scope"`
+	Format            int    `json:"format"`
+	Scope             string `json:"scope"`
+	ClusterGeneration uint64 `json:"cluster_generation,omitempty"`
 	wire.Roster
 }
 
@@ -58,17 +64,28 @@ func (f File) Load() (*wire.Roster, error) {
 	} else if saved.Scope != f.Scope {
 		return nil, nil
 	}
-	return (*wire.Roster)(nil).Merge(&saved.Roster), nil
+	saved.Denials, _ = wire.Denials{}.Merge(saved.Denials)
+	saved.IsBootstrapped = saved.IsBootstrapped && saved.ClusterGeneration == f.ClusterGeneration
+	return &saved.Roster, nil
 }
 
-// Save atomically replaces the file. It creates none for a store that is as its cluster file describes it.
+// Save replaces the file atomically and durably.
 func (f File) Save(roster *wire.Roster) error {
-	if _, err := os.Lstat(f.Path); err != nil && roster.Version == 0 && len(roster.Denials) == 0 {
-		return nil
+	saved := contents{format, f.Scope, f.ClusterGeneration, *roster}
+	if roster.Version == 0 && slices.Equal(slices.Sorted(slices.Values(wire.ListNames(roster.Members))), slices.Sorted(slices.Values(f.ClusterMembers))) {
+		saved.Members = nil
 	}
-	data, err := json.Marshal(contents{format, f.Scope, *roster})
+	data, err := json.Marshal(saved)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(f.Path, append(data, '\n'), 0o644, renameio.WithTempDir(filepath.Dir(f.Path)))
+	directory, err := os.Open(filepath.Dir(f.Path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := renameio.WriteFile(f.Path, append(data, '\n'), 0o644, renameio.WithTempDir(directory.Name())); err != nil {
+		return err
+	}
+	return directory.Sync()
 }

@@ -1,0 +1,26 @@
+# A bootstrap replaces a store without the administrator's files
+
+## Problem
+
+`restore` and `force-recover` run on the administrator's machine. They check the certificates for omitted machines, and [write the generation](store-generations.md) to the cluster file.
+A second bootstrap also replaces a store, and did neither. Omitted members went on serving, and old disks resumed their store or outranked a later one.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who stops omitted members? | The new store, once it has served: they dial a former voter, and hear its generation. Brokers probe the members of their file | A check in `member bootstrap`, which runs on a member and sees one certificate. A check in `cert issue`, which a restore on new machines runs before it can deny the old ones. A new administrator's command, which nothing could make a member wait for |
+| Does a bootstrapped sole voter stop others? | No | Yes: `TestBootstrapOfOneVoterStopsNoOther` showed one machine with a wrong file stopping a healthy store |
+| Who records the generation? | Brokers, schedulers and administrator's clients, in their roster files | `member bootstrap`, in the cluster file. Bootstrapping one member of a live store is harmless today, and would then write a generation that stops that store at the next copy of the file. The data directories, which are what gets replaced |
+| Is a restored store's saved generation a minimum too? | No. The members' files name it | Yes: an operator who has moved back both disks and files returns the brokers by restarting them |
+| What ends a saved minimum? | A change of `store_generation` | A file that names the lower generation: after a restore and then a bootstrap, every file does |
+| How does a restore exceed a bootstrap's wrong clock? | Brokers report their minimum to empty members | Refusing higher bootstrapped generations where a file names the store. Members could then not tell that from an intended bootstrap after a restore |
+
+Brokers now save every roster. That of a store whose members never changed has no members, because it would outrank a newer cluster file after a restart.
+
+## Costs and limits
+
+- A trial bootstrap of several voters, with the live authority and one live voter's machine, now stops the live store. Before, both served.
+- If a bootstrap shares no machine with the old store, or has one voter, the old members hear nothing. Brokers with the old file stay with them until they are denied.
+- Old disks still resume their store among themselves, unless the file names the generation. Only a broker or a client that never used the new store accepts it.
+- A clock that was ahead at a bootstrap still outranks a restore during which no broker runs, unless the backup or the administrator's roster is of that store.
