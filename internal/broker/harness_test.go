@@ -222,13 +222,15 @@ func (w *testWorld) startBrokerInProcess(process *simulated.Process, config brok
 
 // testClient speaks the wire protocol, without retries.
 type testClient struct {
-	world    *testWorld
-	conn     event.Conn
-	codec    wire.Codec
-	lastID   uint64
-	frames   map[uint64][]byte // the last frame of each ID
-	isClosed bool
-	welcome  wire.Welcome
+	world  *testWorld
+	conn   event.Conn
+	codec  wire.Codec
+	lastID uint64
+	frames map[uint64][]byte // the last frame of each ID
+	// lastFrameID is that of the last frame with an ID.
+	lastFrameID uint64
+	isClosed    bool
+	welcome     wire.Welcome
 }
 
 func (w *testWorld) connect(address string) *testClient {
@@ -254,7 +256,7 @@ func (w *testWorld) dial(address string, peer event.Peer) *testClient {
 
 func (c *testClient) HandleFrame(frame []byte) {
 	_, id, _, _ := wire.SplitFrame(frame)
-	c.frames[id] = append([]byte(nil), frame...)
+	c.frames[id], c.lastFrameID = append([]byte(nil), frame...), cmp.Or(id, c.lastFrameID)
 }
 
 func (c *testClient) HandleClose(error) { c.isClosed = true }

@@ -112,3 +112,41 @@ func TestLargeRepliesWaitForTheirConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallListingPassesLargeOnesOfItsBatch(t *testing.T) {
+	const listingCount, componentCount = 40, 2000
+	w := newTestWorld(t)
+	member, c := w.startChain(server.Options{})
+	var pairs []string
+	for index := range componentCount {
+		pairs = append(pairs, fmt.Sprintf("job/%04d/key", index), "v")
+	}
+	sendListing := func(prefix string, version uint64) uint64 {
+		return c.send(&wire.List{Timeout: testTimeout, Freshness: atLeast(version), Prefix: []byte(prefix), OneLevel: true})
+	}
+	requireListing := func(id uint64, expectedCount int) {
+		t.Helper()
+		var reply wire.ListReply
+		if err := c.receive(id, &reply); err != nil || len(reply.Entries) != expectedCount {
+			t.Fatalf("the listing returned %d entries and error %v, expected %d entries", len(reply.Entries), err, expectedCount)
+		}
+	}
+	version := member.write(append(pairs, "other/key", "v")...)
+	requireListing(sendListing("job/", version), componentCount)
+	requireListing(sendListing("other/", version), 1)
+	w.SetBlocked("client", "leaf", true)
+	var ids []uint64
+	for range listingCount {
+		ids = append(ids, sendListing("job/", version))
+	}
+	smallID := sendListing("other/", version)
+	w.Run(10 * time.Millisecond)
+	w.SetBlocked("client", "leaf", false)
+	requireListing(smallID, 1)
+	for _, id := range ids {
+		requireListing(id, componentCount)
+	}
+	if c.lastFrameID == smallID {
+		t.Errorf("a small listing waited for all %d large ones", listingCount)
+	}
+}

@@ -38,6 +38,8 @@ type pageWalk struct {
 	reply wire.EncodedListReply
 	// chargedBytes is what the page has added to the cost of request.
 	chargedBytes int
+	// workBytes is what the walk has not charged to treeReader.pages yet.
+	workBytes int
 	// cursor is the least key that is not in the page yet.
 	cursor []byte
 	// mustSeek is set when the scan stopped to skip the rest of a component.
@@ -107,6 +109,11 @@ func (w *pageWalk) chargeBytes(retainedBytes int) bool {
 }
 
 func (w *pageWalk) step() {
+	if !w.trees.pages.canProceed(w.request) {
+		w.trees.pages.pushRequest(w.request, w.message.Prefix, w.step)
+		return
+	}
+	defer w.chargeWork()
 	for {
 		w.mustSeek = false
 		miss, isComplete := w.scanSubtree()
@@ -149,6 +156,11 @@ func (w *pageWalk) step() {
 			return
 		}
 	}
+}
+
+func (w *pageWalk) chargeWork() {
+	w.trees.pages.chargeWork(w.workBytes)
+	w.workBytes = 0
 }
 
 // prefetchSegments streams the rest of a large recursive listing. A fetch at the cursor then joins that of its segment.
@@ -230,6 +242,9 @@ func (w *pageWalk) appendEntry(key []byte, item kv.Item) (name []byte, isCompone
 		item.Data = nil
 	} else if item.IsChunked() && item.Size <= tree.SegmentBytes && w.trees.broker != nil {
 		w.values.addValue(w.trees.broker, w.reply.Version, key, item)
+	}
+	if w.workBytes += scanWorkBytes + len(key) + len(item.Data); isComponent {
+		w.workBytes += seekWorkBytes
 	}
 	w.reservePage(len(key) + len(item.Data) + maxEntryOverheadBytes)
 	w.reply.AppendEntry(key, item)

@@ -43,6 +43,11 @@ func (t *treeReader) countKeys(r *Request, version uint64, counter *tree.SpanCou
 
 // stepReverse is step for a reverse listing, whose Next is the End of the following page.
 func (w *pageWalk) stepReverse(scanner *tree.ReverseScanner) {
+	if !w.trees.pages.canProceed(w.request) {
+		w.trees.pages.pushRequest(w.request, w.message.Prefix, func() { w.stepReverse(scanner) })
+		return
+	}
+	defer w.chargeWork()
 	isComplete := scanner.Scan(func(key []byte, item kv.Item) []byte {
 		if w.isPageFull() {
 			w.reply.Next = scanner.GetEnd()

@@ -169,6 +169,10 @@ func (t *treeReader) serveReadValue(r *Request, message *wire.ReadValue) {
 // answerReadValue treats a large page as answerFetch does a large reply.
 func (t *treeReader) answerReadValue(r *Request, message *wire.ReadValue, isBackgroundTask bool) {
 	resume := func() { t.answerReadValue(r, message, false) }
+	if !isBackgroundTask && !t.pages.canProceed(r) {
+		t.pages.pushRequest(r, message.Key, func() { t.answerReadValue(r, message, true) })
+		return
+	}
 	view, err := t.openView(r, message.Version, wire.Locator{Hash: message.Manifest, Key: message.Key})
 	if t.isBehind(message.Version, err) {
 		t.waiters.WaitForVersion(r, message.Version, resume)
@@ -182,6 +186,7 @@ func (t *treeReader) answerReadValue(r *Request, message *wire.ReadValue, isBack
 		return
 	}
 	data, missing, err := readValuePage(view, t.valuePage[:0], message.Offset)
+	t.pages.chargeWork(len(data))
 	switch {
 	case err != nil:
 		r.Fail(kv.Errorf(kv.CodeInvalidArgument, "value of key %q: %v", message.Key, err))

@@ -135,6 +135,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.confirmer = newConfirmer(loop, head, backend.ReadIndex)
 	s.access = newAuthorizer(loop, head, s.connections, s.confirmer, options.OwnerUID)
 	s.trees = &treeReader{loop: loop, head: head, backend: backend, broker: broker, confirmer: s.confirmer, waiters: s.Waiters, background: s.Background}
+	s.trees.pages = newWorkQueue(loop, s.Background, maxPageWorkBytes, func(*connection) bool { return false })
 	s.reads = &pointReader{
 		loop: loop, head: head, path: cmp.Or(options.ReadPath, ReadPathEntries), source: backend, broker: broker, requests: s.requests,
 		access: s.access, confirmer: s.confirmer, waiters: s.Waiters, wideReads: s.WideReads, trees: s.trees, background: s.Background,

@@ -11,6 +11,9 @@ import (
 // maxMissesPerFetch bounds one fetch to about what one reply can hold.
 const maxMissesPerFetch = 256
 
+// One batch of events builds pages of up to maxPageWorkBytes. A listing's key counts as scanWorkBytes more, and a seek as seekWorkBytes.
+const maxPageWorkBytes, scanWorkBytes, seekWorkBytes = 16 << 20, 64, 1 << 10
+
 // treeReader serves the requests that walk the hash tree of one snapshot: listings, large values, pins and fetches of nodes.
 // A walk that meets a missing node has broker fetch it, and then continues. Only a broker's tree has missing nodes.
 type treeReader struct {
@@ -22,6 +25,8 @@ type treeReader struct {
 	waiters    *WaiterTable
 	background *event.BackgroundQueue
 	pins       pinHolders
+	// pages paces the pages of listings and of values.
+	pages *workQueue
 	// valuePage and listPage are scratch space. A listing owns the latter until it has answered.
 	valuePage, listPage []byte
 }

@@ -68,7 +68,7 @@ func newWatchTable(loop event.Loop, head *Head, memory *memoryLedger, waiters *W
 		loop: loop, head: head, memory: memory, waiters: waiters, watch: watch, pollsParent: broker != nil, broker: broker,
 		feeds: map[kv.WatchTarget]*feed{},
 	}
-	t.queue = newWatchQueue(loop, background, t.dispatch)
+	t.queue = &watchQueue{newWorkQueue(loop, background, maxLargeWatchBytes, (*connection).hasWatchBacklog), t.dispatch}
 	t.comparisons = newComparisonTable(loop, memory, t.queue, watch)
 	return t
 }

@@ -1,63 +1,20 @@
 package server
 
-import (
-	"slices"
-	"time"
+import "holloway.example/rootcast/internal/model/wire"
 
-	"holloway.example/rootcast/internal/model/wire"
-	"holloway.example/rootcast/internal/platform/event"
-	"holloway.example/rootcast/internal/platform/flow"
-)
-
-// The work for watches is measured by wire.MeasureChange. See journal/bounded-callbacks.md.
+// The work for watches is measured by wire.MeasureChange.
 const (
 	// maxSmallChangeBytes costs about as much as any other request, so such a reply never waits.
 	maxSmallChangeBytes = 4 << 10
 	// One batch of events spends maxLargeWatchBytes on any changes, and up to maxWatchBytes on collecting small ones.
 	maxLargeWatchBytes, maxWatchBytes = 1 << 20, 4 << 20
-	// watchPollInterval is how often the queue measures the output of backlogged connections.
-	watchPollInterval = 5 * time.Millisecond
 )
 
-// watchQueue bounds the work for watches in one batch of events, and their large replies in one connection's output.
-// One change can answer any number of watches, each with wire.MaxWatchReplyBytes. The excess waits here, without its
-// reply, and is dispatched again in background tasks: by connection in turn, and by user and directory within each.
-//
-// Invariant: while turns is not empty, a background task or pollTimer is pending.
+// watchQueue is the workQueue of watches. One change can answer any number of them,
+// so it also bounds their large replies in one connection's output.
 type watchQueue struct {
-	loop       event.Loop
-	background *event.BackgroundQueue
-	dispatch   func(*watcher)
-	// spentBytes is the work of the current batch. onBatchEnd is deferred while it is not zero.
-	spentBytes int
-	onBatchEnd func()
-
-	turns        []*connectionWatchers
-	byConnection map[*connection]*connectionWatchers
-	// current is the watcher that has its turn.
-	current     *watcher
-	isScheduled bool // a background task is pending
-	pollTimer   event.Timer
-}
-
-// connectionWatchers holds the queued watchers of one connection. Some may have finished.
-type connectionWatchers struct {
-	flow.FairQueue[*watcher]
-	connection *connection
-}
-
-func newWatchQueue(loop event.Loop, background *event.BackgroundQueue, dispatch func(*watcher)) *watchQueue {
-	q := &watchQueue{loop: loop, background: background, dispatch: dispatch, byConnection: map[*connection]*connectionWatchers{}}
-	q.onBatchEnd, q.pollTimer = func() { q.spentBytes = 0 }, loop.NewTimer(q.scheduleTask)
-	return q
-}
-
-// chargeWork counts the handling of one feed or watcher that has changeBytes of changes.
-func (q *watchQueue) chargeWork(changeBytes int) {
-	if q.spentBytes == 0 {
-		q.loop.Defer(q.onBatchEnd)
-	}
-	q.spentBytes += requestOverheadBytes + changeBytes
+	*workQueue
+	dispatch func(*watcher)
 }
 
 // getStepLimit returns the size of the largest step that a feed may collect now.
@@ -79,8 +36,8 @@ func (c *connection) countFrame(message wire.Message, frameBytes int) {
 	}
 }
 
-// isBacklogged reports whether the last large reply to a watch is far from written. Later output does not count, so it starves no watch.
-func (c *connection) isBacklogged() bool {
+// hasWatchBacklog reports whether the last large reply to a watch is far from written. Later output does not count, so it starves no watch.
+func (c *connection) hasWatchBacklog() bool {
 	return c.conn.QueuedBytes()-c.bytesAfterWatchReply > maxAnnounceBacklogBytes/2
 }
 
@@ -98,59 +55,9 @@ func (q *watchQueue) admitReply(w *watcher, changeBytes int) bool {
 
 // admitWork is admitReply for a reply of unknown size, for which the caller charges.
 func (q *watchQueue) admitWork(w *watcher) bool {
-	c := w.request.connection
-	if w == q.current || q.spentBytes < maxLargeWatchBytes && !c.isBacklogged() {
-		return true
+	isAdmitted := q.canProceed(w.request)
+	if !isAdmitted {
+		q.pushRequest(w.request, []byte(w.message.Target.Key), func() { q.dispatch(w) })
 	}
-	queued := q.byConnection[c]
-	if queued == nil {
-		queued = &connectionWatchers{connection: c}
-		q.byConnection[c], q.turns = queued, append(q.turns, queued)
-		q.scheduleTask()
-	}
-	w.request.enterStage(stageQueue)
-	queued.Push(w.request.GetRestrictedUser(), []byte(w.message.Target.Key), 1, w)
-	return false
-}
-
-func (q *watchQueue) scheduleTask() {
-	if !q.isScheduled {
-		q.isScheduled = true
-		q.background.Push(q.dispatchQueued)
-	}
-}
-
-// dispatchQueued does the work of about one full reply.
-func (q *watchQueue) dispatchQueued() {
-	endBytes := q.spentBytes + wire.MaxWatchReplyBytes
-	for q.spentBytes < endBytes {
-		index := slices.IndexFunc(q.turns, func(queued *connectionWatchers) bool {
-			return queued.connection.isClosed || !queued.connection.isBacklogged()
-		})
-		if index < 0 {
-			break
-		}
-		queued := q.turns[index]
-		q.turns = append(q.turns, q.turns[:index]...)
-		clear(q.turns[:index+1])
-		q.turns = q.turns[index+1:]
-		w := queued.Pop()
-		if queued.IsEmpty() || queued.connection.isClosed {
-			delete(q.byConnection, queued.connection)
-		} else {
-			q.turns = append(q.turns, queued)
-		}
-		if q.chargeWork(0); !w.request.isFinished {
-			q.current = w
-			q.dispatch(w)
-			q.current = nil
-		}
-	}
-	switch q.isScheduled = false; {
-	case len(q.turns) == 0:
-	case q.spentBytes < endBytes:
-		q.pollTimer.Reset(watchPollInterval)
-	default:
-		q.scheduleTask()
-	}
+	return isAdmitted
 }
