@@ -61,6 +61,8 @@ type memberNode struct {
 	replica  *member.Replica
 	health   member.Health
 	snapshot statemachine.Snapshot
+	// probedReplica equals replica while a ReadIndex of probeDeposedLeaders is open.
+	probedReplica *member.Replica
 }
 
 type diskFault struct {
@@ -236,6 +238,7 @@ func (m *memberNode) Applied(update *statemachine.Update) {
 	previousIndex := m.snapshot.Index
 	m.snapshot = update.Snapshot
 	m.checkServingLevel()
+	m.probeDeposedLeaders()
 	if previousIndex <= member.BootstrapIndex {
 		m.updateDiskState()
 	}
