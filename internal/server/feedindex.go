@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -18,14 +17,14 @@ type feedIndex struct {
 	// prefix is common to this node and all below it.
 	prefix              string
 	keyFeed, prefixFeed *feed
-	// children is ordered by the byte that follows prefix.
-	children []*feedIndex
+	// branchBytes holds, in order, the byte that follows prefix in each child.
+	branchBytes []byte
+	children    []*feedIndex
 }
 
 // searchChild returns the index of the first child whose byte after n.prefix is not below that of key, and whether they are equal.
 func (n *feedIndex) searchChild(key string) (index int, isFound bool) {
-	offset := len(n.prefix)
-	return slices.BinarySearchFunc(n.children, key[offset], func(child *feedIndex, next byte) int { return cmp.Compare(child.prefix[offset], next) })
+	return slices.BinarySearch(n.branchBytes, key[len(n.prefix)])
 }
 
 // setFeed sets the feed of target, whose key starts with n.prefix. A nil f removes it.
@@ -41,20 +40,21 @@ func (n *feedIndex) setFeed(target kv.WatchTarget, f *feed) {
 	}
 	index, isFound := n.searchChild(key)
 	if !isFound {
+		n.branchBytes = slices.Insert(n.branchBytes, index, key[size])
 		n.children = slices.Insert(n.children, index, &feedIndex{prefix: key})
 	}
 	child := n.children[index]
-	if !strings.HasPrefix(key[size:], child.prefix[size:]) {
+	if !child.hasKey(key, size+1) {
 		for size < len(key) && key[size] == child.prefix[size] {
 			size++
 		}
-		child = &feedIndex{prefix: strings.Clone(key[:size]), children: []*feedIndex{child}}
+		child = &feedIndex{prefix: strings.Clone(key[:size]), branchBytes: []byte{child.prefix[size]}, children: []*feedIndex{child}}
 		n.children[index] = child
 	}
 	switch child.setFeed(target, f); {
 	case child.keyFeed != nil || child.prefixFeed != nil:
 	case len(child.children) == 0:
-		n.children = slices.Delete(n.children, index, index+1)
+		n.branchBytes, n.children = slices.Delete(n.branchBytes, index, index+1), slices.Delete(n.children, index, index+1)
 	case len(child.children) == 1:
 		n.children[index] = child.children[0]
 	}
@@ -73,6 +73,11 @@ func (n *feedIndex) appendFeeds(feeds []*feed) []*feed {
 	return feeds
 }
 
+// hasKey reports whether key starts with n.prefix, given that their first commonSize bytes are equal.
+func (n *feedIndex) hasKey(key string, commonSize int) bool {
+	return strings.HasPrefix(key[commonSize:], n.prefix[commonSize:])
+}
+
 // mayAffectFeed returns false only if no feed's target includes key.
 func (n *feedIndex) mayAffectFeed(key string) bool {
 	for range maxFilterDepth {
@@ -81,7 +86,7 @@ func (n *feedIndex) mayAffectFeed(key string) bool {
 			return n.prefixFeed != nil || n.keyFeed != nil
 		}
 		index, isFound := n.searchChild(key)
-		if !isFound || !strings.HasPrefix(key[size:], n.children[index].prefix[size:]) {
+		if !isFound || !n.children[index].hasKey(key, size+1) {
 			return false
 		}
 		n = n.children[index]
