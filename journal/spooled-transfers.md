@@ -22,7 +22,14 @@ It counts live nodes, since scattered frees empty no slab. Under an advisory lim
 
 ## Measured
 
-RESULTS
+Three members share four cores. The store is at 98% of its quota, clients overwrite 200,000 values a second, and the voter's link carries 20 MB/s.
+
+| Limit | 0.9.0, by the tester | Now |
+|---|---|---|
+| `RLIMIT_DATA` of 4 GiB | An abort every 5 to 7 s, and no checkpoint | One abort, and the checkpoint after 86 and 81 s in two runs. The slowest small commit took 503 and 548 ms |
+| `--memory-limit 3GiB` | Not run | No abort, and the checkpoint after 40 s. No small commit took 500 ms |
+
+These runs do not show whether a shortage advanced a required export. Only a unit test does.
 
 ## Limit
 
