@@ -77,17 +77,17 @@ func (c *Client) requestForce(ctx context.Context, selectedStore kv.StoreID) (*f
 		return nil, err
 	}
 	selection := rejoin.Selection{Store: selectedStore, Generation: c.cluster.StoreGeneration}
-	// A broker may have followed any store, so its generation selects no log.
-	var brokerGeneration uint64
+	// A broker or this client may have followed any store, so its generation selects no log.
+	followedGeneration := c.roster.current.Load().GetMinGeneration()
 	for _, report := range reports {
 		selection.Generation = max(selection.Generation, report.findRow(report.Name).CurrentGeneration)
-		brokerGeneration = max(brokerGeneration, report.brokerGeneration)
+		followedGeneration = max(followedGeneration, report.brokerGeneration)
 	}
 	if err := checkSelection(selection, reports); err != nil {
 		return nil, err
 	}
 	request := admin.ForceRequest{
-		NewStore: config.NewStoreID(), NewGeneration: kv.ComputeNextGeneration(max(selection.Generation, brokerGeneration), time.Now()), Selection: selection,
+		NewStore: config.NewStoreID(), NewGeneration: kv.ComputeNextGeneration(max(selection.Generation, followedGeneration), time.Now()), Selection: selection,
 	}
 	refusals := []error{errors.New("no member accepted the forced recovery, and nothing changed")}
 	for _, voter := range reports {
