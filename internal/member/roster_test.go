@@ -65,3 +65,18 @@ func TestDenialKeepsMajorityAndMovesLeadership(t *testing.T) {
 		t.Errorf("%s still leads after its denial", leader.name)
 	}
 }
+
+func TestDenialNeedsMajorityThatCanWrite(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 0)
+	for _, m := range c.members {
+		m.editConfig = func(config *ReplicaConfig) { config.GetExpiry = func() kv.Expiry { return kv.Expiry{Name: m.name} } }
+	}
+	c.adminName = admin.AuthorityName
+	c.startAll()
+	c.requireConvergence()
+	leader := c.waitForLeader()
+	followers := c.listOthers(leader)
+	followers[0].hangDisk()
+	_, err := requestChange(leader, buildDenyRequest(followers[1].name))
+	requireRefusal(t, err, "only 1 of 3 voters")
+}

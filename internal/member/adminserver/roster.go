@@ -58,7 +58,7 @@ func (s *Server) serveDeny(call *adminCall, request admin.DenyRequest) {
 	s.serveChange(call, func(step *changeStep) (string, error) { return step.addDenials(request.Denials) })
 }
 
-// addDenials treats the denial of a running voter like its removal: a leader first hands over, and a majority must remain.
+// addDenials treats the denial of a running voter like its removal: a leader first hands over, and a majority must remain able to write.
 func (s *changeStep) addDenials(added []wire.Denial) (string, error) {
 	next, hasChanged := s.Members.AddDenials(added)
 	denials := next.Denials
@@ -74,14 +74,16 @@ func (s *changeStep) addDenials(added []wire.Denial) (string, error) {
 	case s.Changer.HasPendingChange():
 		return waitingForCommit, nil
 	}
+	acceptedCount := s.countCaughtUpVoters()
 	maps.DeleteFunc(s.matchIndexes, func(raftID, _ uint64) bool {
 		member := s.findStatus(s.Members.FindID(raftID).Name)
 		return member.Credentials != nil && member.Credentials.Generation < denials.GetMinGeneration(member.Name)
 	})
-	if s.checkMajority(next, "") != nil {
+	isLeaderDenied := !s.isCaughtUp(s.Members.FindID(s.RaftID))
+	if s.checkMajority(next, "") != nil || s.countCaughtUpVoters() < acceptedCount && s.checkProbe(next) != nil {
 		return "", newLagRefusal("the denial would lose the majority: only %d of %d voters would remain reachable, caught up and accepted",
 			s.countCaughtUpVoters(), next.CountVoters())
-	} else if !s.isCaughtUp(s.Members.FindID(s.RaftID)) {
+	} else if isLeaderDenied {
 		return s.transferLeader(admin.TransferRequest{From: s.Config.Name})
 	}
 	return waitingForCommit, s.Changer.ProposeChange(raftpb.ConfChangeUpdateNode, membership.Member{}, next)
