@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -55,7 +54,7 @@ func prepareMember(command *cobra.Command, cluster *config.Cluster, member confi
 	}
 	command.PrintErrf("Unless %s is running, copy %s and %s to it, and start it with an empty data directory.\n",
 		member.Name, clusterFile, credentials.Path(directory, member.Name))
-	return syncDirectories(directory, filepath.Dir(clusterFile))
+	return syncDirectories(directory)
 }
 
 // recordRoles gives the entries of the cluster file their roles in result, and drops that of retiredName. A restore and a forced recovery count its voters.

@@ -96,11 +96,7 @@ func reissueMemberCredentials(clusterFile, directory string, deniedNames []strin
 // It only reports failures, because a repetition of the command would replace the store again.
 func completeReplacement(ctx context.Context, command *cobra.Command, admin *adminclient.Client, store kv.StoreID, generation uint64) {
 	clusterFile, line := getClusterFile(command), config.FormatStoreGeneration(generation)
-	err := config.SetStoreGeneration(clusterFile, generation)
-	if err == nil {
-		err = syncDirectories(filepath.Dir(clusterFile))
-	}
-	if err != nil {
+	if err := config.SetStoreGeneration(clusterFile, generation); err != nil {
 		command.PrintErrf("Updating the cluster file failed: %v\nSet %q at its top, copy it to every member, and reload them.\n", err, line)
 	} else {
 		command.PrintErrf("Wrote %q to %s. Copy that file to every member, and reload them.\n", line, clusterFile)

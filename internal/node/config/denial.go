@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"strings"
 
 	"holloway.example/rootcast/internal/model/wire"
@@ -73,17 +72,11 @@ func DenyCertificates(path, directory string, names []string) error {
 		}
 		addition = fmt.Appendf(addition, "\n[[denials]]\nname = %q\nmin_generation = %d\n", name, generation+1)
 	}
-	contents, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if _, err := Parse(append(contents, addition...)); err != nil {
-		return fmt.Errorf("cannot append %q to cluster file %q: %w", addition, path, err)
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(addition)
-	return errors.Join(err, file.Sync(), file.Close())
+	return editFile(path, func(contents []byte) ([]byte, error) {
+		contents = append(contents, addition...)
+		if _, err := Parse(contents); err != nil {
+			return nil, fmt.Errorf("cannot append %q to cluster file %q: %w", addition, path, err)
+		}
+		return contents, nil
+	})
 }

@@ -2,8 +2,6 @@ package config
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,27 +16,21 @@ var (
 // SetMembers atomically makes the cluster file at path list members, and keeps all its other text.
 // Those that the file already lists must have their order and addresses, and precede the others.
 func SetMembers(path string, members []Member) error {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
-	contents, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	previous, err := Parse(contents)
-	if err != nil || slices.Equal(previous.Members, members) {
-		return err
-	}
-	text, hasTables := editMemberTables(string(contents), previous.Members, members)
-	edited, err := Parse([]byte(text))
-	switch {
-	case hasTables && err != nil:
-		return fmt.Errorf("cluster file %q: %w", path, err)
-	case !hasTables || !slices.Equal(edited.Members, members):
-		return fmt.Errorf("cannot edit the members of cluster file %q: expected one [[members]] table for each", path)
-	}
-	return replaceFile(path, []byte(text))
+	return editFile(path, func(contents []byte) ([]byte, error) {
+		previous, err := Parse(contents)
+		if err != nil || slices.Equal(previous.Members, members) {
+			return contents, err
+		}
+		text, hasTables := editMemberTables(string(contents), previous.Members, members)
+		edited, err := Parse([]byte(text))
+		switch {
+		case hasTables && err != nil:
+			return nil, fmt.Errorf("cluster file %q: %w", path, err)
+		case !hasTables || !slices.Equal(edited.Members, members):
+			return nil, fmt.Errorf("cannot edit the members of cluster file %q: expected one [[members]] table for each", path)
+		}
+		return []byte(text), nil
+	})
 }
 
 func editMemberTables(text string, previous, members []Member) (edited string, hasTables bool) {

@@ -2,15 +2,9 @@ package config
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
-
-	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/internal/node/credentials"
 	"holloway.example/rootcast/internal/platform/event"
@@ -28,47 +22,23 @@ func FormatStoreGeneration(generation uint64) string {
 
 // SetStoreGeneration atomically makes the cluster file at path name generation, and keeps all its other text.
 func SetStoreGeneration(path string, generation uint64) error {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
-	contents, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	line := FormatStoreGeneration(generation)
-	const byteOrderMark = "\ufeff"
-	text := bytes.TrimPrefix(contents, []byte(byteOrderMark))
-	switch {
-	case storeGenerationPattern.Match(text):
-		text = storeGenerationPattern.ReplaceAllLiteral(text, []byte(line))
-	case bytes.Contains(text, []byte("\r\n")):
-		text = slices.Concat([]byte(line+"\r\n"), text)
-	default:
-		text = slices.Concat([]byte(line+"\n"), text)
-	}
-	if _, err := Parse(text); err != nil {
-		return fmt.Errorf("cluster file %q: %w", path, err)
-	}
-	return replaceFile(path, text)
-}
-
-// replaceFile keeps the mode and the owner of the file at path, which may be all that lets a node on this machine read it.
-func replaceFile(path string, contents []byte) error {
-	var previous unix.Stat_t
-	if err := unix.Stat(path, &previous); err != nil {
-		return err
-	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithExistingPermissions())
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }() // It only removes the temporary file after an error.
-	_, err = file.Write(contents)
-	if err = errors.Join(err, file.Chown(int(previous.Uid), int(previous.Gid))); err != nil {
-		return err
-	}
-	return file.CloseAtomicallyReplace()
+	return editFile(path, func(contents []byte) ([]byte, error) {
+		line := FormatStoreGeneration(generation)
+		const byteOrderMark = "\ufeff"
+		text := bytes.TrimPrefix(contents, []byte(byteOrderMark))
+		switch {
+		case storeGenerationPattern.Match(text):
+			text = storeGenerationPattern.ReplaceAllLiteral(text, []byte(line))
+		case bytes.Contains(text, []byte("\r\n")):
+			text = slices.Concat([]byte(line+"\r\n"), text)
+		default:
+			text = slices.Concat([]byte(line+"\n"), text)
+		}
+		if _, err := Parse(text); err != nil {
+			return nil, fmt.Errorf("cluster file %q: %w", path, err)
+		}
+		return text, nil
+	})
 }
 
 // ListOmittedMembers returns the machines that can act as members, and that the cluster file lacks: each has
