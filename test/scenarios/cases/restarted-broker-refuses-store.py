@@ -6,7 +6,7 @@ One broker restarts. With --control, there is no forced recovery.
 
 import sys
 
-from launcher import require_success
+from launcher import require_success, wait_until
 from lib.machines import Machines
 from lib.scenario import check_condition, exit_with_result
 
@@ -17,6 +17,7 @@ with Machines("kv1", "kv2", "kv3") as store:
         store.kill_nodes(kv3)
         store.power_off(kv1)
         store.start_nodes(kv1)
+        assert wait_until(lambda: "leader" not in store.get_roles().values(), 20), "kv2 still leads"
         require_success(store.force_recovery())
         store.start_nodes(kv3)
     for removed, name in ((kv1, "kv4"), (kv2, "kv5")):
