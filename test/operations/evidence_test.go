@@ -170,3 +170,29 @@ func TestRestoreWaitsForEveryLoopOfRelay(t *testing.T) {
 		t.Errorf("the restore returned when %d of %d loops had adopted its store", count, loopCount)
 	}
 }
+
+func TestWaitingMemberChangeEndsWithRemovalOfItsMember(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
+	admin, err := adminclient.Load(d.ClusterFile, d.getCredentialsPath("admin"))
+	requireNoError(t, err)
+	for _, isReplacement := range []bool{false, true} {
+		ctx, cancel := context.WithCancel(d.Ctx)
+		defer cancel()
+		added, isRemoved := config.Member{Name: "kv4", Address: d.reserveAddress()}, false
+		removeMember := func(condition string) {
+			if isRemoved {
+				cancel()
+			} else if isRemoved = strings.Contains(condition, "to start and catch up"); isRemoved {
+				d.runAdminCommand(0, "member", "remove", added.Name)
+			}
+		}
+		if isReplacement {
+			_, err = admin.ReplaceMember(ctx, "kv1", added, removeMember)
+		} else {
+			_, err = admin.AddMember(ctx, added, removeMember)
+		}
+		if err == nil || !strings.Contains(err.Error(), "was removed while this command waited") {
+			t.Errorf("with isReplacement %t, the change returned %v, expected a refusal", isReplacement, err)
+		}
+	}
+}

@@ -58,6 +58,19 @@ func (c *Client) TransferLeader(ctx context.Context, name string, reportWait Wai
 	return c.completeChange(ctx, request, reportWait)
 }
 
+// continueRequest returns the next attempt of request, which progress has answered.
+func continueRequest(request admin.Request, progress admin.ChangeProgress) admin.Request {
+	switch next := request.(type) {
+	case admin.AddRequest:
+		next.AddedID = progress.AddedID
+		return next
+	case admin.ReplaceRequest:
+		next.AddedID = progress.AddedID
+		return next
+	}
+	return request
+}
+
 // completeChange repeats request until it is complete, and only in the store that has answered first. A restore may replace that while the change waits.
 func (c *Client) completeChange(ctx context.Context, request admin.Request, reportWait WaitReporter) (ChangeResult, error) {
 	c.replyTimeout = changeReplyTimeout
@@ -68,6 +81,9 @@ func (c *Client) completeChange(ctx context.Context, request admin.Request, repo
 		err := c.callLeader(ctx, request, decodeResult(&progress))
 		if stamp := c.roster.lastStamp.Load(); err == nil && c.boundStore == 0 && stamp != nil && stamp.AcceptsCondition {
 			c.boundStore = stamp.Store
+		}
+		if err == nil {
+			request = continueRequest(request, progress)
 		}
 		refusalCount++
 		if !errors.Is(err, kv.ErrConditionFailed) {

@@ -39,6 +39,8 @@ type changeStep struct {
 	probe        *writeProbe
 	// isProbing means that the step was refused only because too few voters have acknowledged probe.
 	isProbing bool
+	// addedID is admin.ChangeProgress.AddedID.
+	addedID uint64
 }
 
 func newChangeRefusal(format string, arguments ...any) error {
@@ -101,7 +103,7 @@ func (s *Server) evaluateChange(requester changeRequester, status kv.Status, pro
 	}
 	members := node.Members
 	requester.finish(admin.ChangeProgress{
-		Waiting: waiting, Leader: s.Config.Name, Outgoing: members.FindOutgoing().Name,
+		Waiting: waiting, Leader: s.Config.Name, AddedID: step.addedID, Outgoing: members.FindOutgoing().Name,
 		Voters: members.ListNames(members.ListVoters()), Learners: members.ListNames(members.ListLearners()), Spares: members.ListNames(members.ListSpares()),
 	}, err)
 }
@@ -143,6 +145,9 @@ func (s *changeStep) checkAddress(member membership.Member, expected string) err
 func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
 	member := s.Members.FindName(request.Name)
 	request.IsLearner = request.IsLearner || request.IsSpare
+	if err := s.followAddedMember(request.Name, request.AddedID); err != nil {
+		return "", err
+	}
 	switch {
 	case request.IsSpare && s.checkRosterLevel() != nil:
 		return "", s.checkRosterLevel()
@@ -167,6 +172,19 @@ func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
 	}
 	member.IsVoter, member.IsSpare = true, false
 	return s.startChange(raftpb.ConfChangeAddNode, member, s.Members.PutMembers(member))
+}
+
+// followAddedMember refuses a request whose earlier attempt has added name as earlierID, if that member has been removed since.
+// An ID whose proposal was lost is unused, or belongs to another member.
+func (s *changeStep) followAddedMember(name string, earlierID uint64) error {
+	if earlierID != 0 && earlierID < s.Members.NextID && s.Members.FindID(earlierID).RaftID == 0 {
+		return newChangeRefusal("member %q was removed while this command waited for it", name)
+	}
+	// Until then, a member of release 0.9.0 may lead, and refuse the field.
+	if s.applied.Level >= statemachine.LevelIntegrity {
+		s.addedID = cmp.Or(s.Members.FindName(name).RaftID, s.Members.NextID)
+	}
+	return nil
 }
 
 func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {

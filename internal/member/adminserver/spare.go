@@ -183,7 +183,7 @@ func (s *changeStep) demoteVoter(outgoing membership.Member) (string, error) {
 
 func (s *changeStep) replaceMember(request admin.ReplaceRequest) (string, error) {
 	old, successor := s.Members.FindName(request.OldName), s.Members.FindName(request.Name)
-	if err := cmp.Or(s.checkRosterLevel(), s.checkAddress(successor, request.Address)); err != nil {
+	if err := cmp.Or(s.checkRosterLevel(), s.checkAddress(successor, request.Address), s.followAddedMember(request.Name, request.AddedID)); err != nil {
 		return "", err
 	}
 	switch {

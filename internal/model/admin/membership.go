@@ -15,6 +15,8 @@ type ChangeProgress struct {
 	Spares []string `json:"spares,omitempty"`
 	// Outgoing, unless empty, is one of Voters whose successor has been promoted.
 	Outgoing string `json:"outgoing,omitempty"`
+	// AddedID, unless zero, is the Raft ID that the new member has or is about to get. Each later attempt passes it back, so none undoes a removal.
+	AddedID uint64 `json:"added_id,omitempty"`
 }
 
 // AddRequest adds a learner and, unless IsLearner, promotes it once it has caught up.
@@ -24,6 +26,8 @@ type AddRequest struct {
 	IsLearner bool   `json:"is_learner"`
 	// IsSpare implies IsLearner. The leader promotes a spare in place of a failed voter.
 	IsSpare bool `json:"is_spare,omitempty"`
+	// AddedID is that of the last ChangeProgress.
+	AddedID uint64 `json:"added_id,omitempty"`
 	// EarlierStores is ignored. The command of release 0.8.0 sends it to any member once a leader of that release has answered.
 	EarlierStores []uint64 `json:"earlier_stores,omitempty"`
 }
@@ -36,6 +40,8 @@ type ReplaceRequest struct {
 	OldName string `json:"old_name"`
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	// AddedID is that of the last ChangeProgress.
+	AddedID uint64 `json:"added_id,omitempty"`
 }
 
 // Kind implements Request.
