@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/event/simulated"
@@ -103,6 +104,22 @@ func TestLeaderAssemblesOnlyConsecutiveFragments(t *testing.T) {
 	} {
 		if data, err := assemble(step.start, step.totalBytes, step.data); data != step.expected || (err != nil) != step.isInvalid {
 			t.Errorf("fragment %d gave %q and error %v, expected %q and isInvalid=%t", index, data, err, step.expected, step.isInvalid)
+		}
+	}
+}
+
+func TestIdleStagerBoundsTheCostOfUnappliedCommits(t *testing.T) {
+	for ttl, expectedCount := range map[time.Duration]int{0: 4, time.Second: 1} {
+		stager, log := Stager{CongestionWindow: new(flow.CongestionWindow)}, new(recordingLog)
+		puts := slices.Repeat([]kv.Operation{{Kind: kv.OperationPut, Key: "k", TTL: ttl}}, 50_000)
+		for tag := range uint64(8) {
+			stager.Stage(Batch{Data: statemachine.AppendCommit(nil, tag, new(wire.Codec).Append(nil, &wire.CommitBody{Txn: kv.Txn{Operations: puts}}))})
+		}
+		for round := range 2 {
+			index := uint64(len(log.entryBytes))
+			if stager.ProposeFragments(log, index, index, time.Hour); len(log.entryBytes) != (round+1)*expectedCount {
+				t.Errorf("TTL %s: %d commits were proposed after round %d, expected %d in each", ttl, len(log.entryBytes), round, expectedCount)
+			}
 		}
 	}
 }

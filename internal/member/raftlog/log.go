@@ -20,7 +20,7 @@ const maxCachedRuns = 8
 // log's tail from memory, and reads older entries in the background.
 //
 // The tail holds every unapplied entry, and one to two times GetTailBytes of applied
-// ones. So only replication to a lagging follower reaches below it, and only for
+// ones, in size or in work. So only replication to a lagging follower reaches below it, and only for
 // committed entries, which never change.
 type Log struct {
 	*base.Instance
@@ -79,7 +79,7 @@ func (l *Log) ReleaseApplied(entries []*raftpb.Entry) int {
 		l.UnappliedBytes = 0
 	}
 	l.appliedBytes += byteCount
-	if l.appliedBytes < l.Config.GetTailBytes() {
+	if l.appliedBytes < l.applied.Work.ScaleToLogBytes(l.Config.GetTailBytes()) {
 		return byteCount
 	}
 	if l.compactIndex >= l.TailStart {

@@ -1,0 +1,117 @@
+package statemachine
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// newCostDriver returns a store of level with a memory quota of 128 MiB, in which users 1 and 2 may write their directories.
+func newCostDriver(level FeatureLevel) *driver {
+	d := newDriver(Limits{})
+	d.applyBatch(0, AppendMemoryLimit(AppendLevel(nil, level), kv.MemoryLimit{Bytes: 1 << 30, QuotaBytes: 128 << 20, LeaseQuotaBytes: 1 << 30}))
+	d.applyBatch(0, AppendPolicyChanges(nil, 1, wire.PolicyChanges{
+		{Kind: kv.ChangeGrantWrite, User: 1, Prefix: []byte("1/")}, {Kind: kv.ChangeGrantWrite, User: 2, Prefix: []byte("2/")},
+	}))
+	return d
+}
+
+// repeatOperation returns count copies of operation, each with its index after its key.
+func repeatOperation(operation kv.Operation, count int) []kv.Operation {
+	operations := slices.Repeat([]kv.Operation{operation}, count)
+	for index := range operations {
+		operations[index].Key += fmt.Sprint(index)
+	}
+	return operations
+}
+
+// commitUnpublished applies a commit whose leader has published nothing after publishedIndex.
+func (d *driver) commitUnpublished(publishedIndex uint64, user uint32, operations ...kv.Operation) kv.Code {
+	d.sequence++
+	body := new(wire.Codec).Append(nil, &wire.CommitBody{ID: wire.CommitID{Sequence: d.sequence}, RecentIndex: d.index, User: user, Txn: kv.Txn{Operations: operations}})
+	return d.applyBatch(0, AppendCommit(AppendBacklog(nil, d.index-publishedIndex), 1, body)).Commits[0].Reply.Result
+}
+
+// fillBacklog commits puts with a TTL as user 1, each of which is estimated at 15 ms, and returns how many precede the first refusal.
+func (d *driver) fillBacklog(publishedIndex uint64) (count int) {
+	puts := repeatOperation(kv.Operation{Kind: kv.OperationPut, Key: "1/", TTL: time.Hour}, 1000)
+	for count < 100 && d.commitUnpublished(publishedIndex, 1, puts...) == kv.CodeOK {
+		count++
+	}
+	return count
+}
+
+func TestBacklogRefusesOnlyCostlyCommitsOfItsUser(t *testing.T) {
+	d := newCostDriver(NewestLevel)
+	publishedIndex := d.index
+	requireEqual(t, "commits before the refusal", d.fillBacklog(publishedIndex), 34)
+	d.Machine = restoreState(t, d.State())
+	requireEqual(t, "commits after a restart", d.fillBacklog(publishedIndex), 0)
+	requireEqual(t, "result of a small commit", d.commitUnpublished(publishedIndex, 1, buildPut("1/q/a", "")), kv.CodeOK)
+	requireEqual(t, "result of a claim", d.commitUnpublished(publishedIndex, 1, kv.Operation{Kind: kv.OperationMove, Key: "1/q/", Value: []byte("1/r/"), Delta: 1}), kv.CodeOK)
+	requireEqual(t, "result of a staged commit", d.commitUnpublished(publishedIndex, 1, repeatOperation(buildPut("1/", ""), 10_000)...), kv.CodeOK)
+	requireEqual(t, "result of another user", d.commitUnpublished(publishedIndex, 2, repeatOperation(buildPut("2/", ""), 1000)...), kv.CodeOK)
+	requireEqual(t, "commits once 10 are published", d.fillBacklog(publishedIndex+10), 10)
+	requireEqual(t, "commits at the earlier level", newCostDriver(LevelCapacity).fillBacklog(publishedIndex), 100)
+}
+
+func TestBacklogRefusesRevocationOfLargeLease(t *testing.T) {
+	for keyCount, expected := range map[int]kv.Code{maxFreeRevokedKeys: kv.CodeOK, maxFreeRevokedKeys + 1: kv.CodeOverloaded} {
+		d := newCostDriver(NewestLevel)
+		d.commitUnpublished(d.index, 1, kv.Operation{Kind: kv.OperationGrantLease, TTL: time.Hour})
+		id := kv.LeaseID(d.version)
+		d.commitOperations(repeatOperation(kv.Operation{Kind: kv.OperationPut, Key: "1/kept/", Lease: id}, keyCount)...)
+		// Only a member that has not restarted still lists these keys with their lease.
+		d.commitOperations(repeatOperation(kv.Operation{Kind: kv.OperationPut, Key: "1/deleted/", Lease: id}, 20_000)...)
+		d.commitOperations(buildPrefixDeletion("1/deleted/"))
+		publishedIndex := d.index
+		for range 170 {
+			d.commitUnpublished(publishedIndex, 1, repeatOperation(kv.Operation{Kind: kv.OperationDelete, Key: "1/"}, 1000)...)
+		}
+		requireEqual(t, "result", d.commitUnpublished(publishedIndex, 1, kv.Operation{Kind: kv.OperationRevokeLease, Lease: id}), expected)
+	}
+}
+
+func TestAppendsOfOneCommitAreLimitedFromLevelIntegrity(t *testing.T) {
+	const valueCount = 1100
+	for level, expected := range map[FeatureLevel]kv.Code{LevelCapacity: kv.CodeOK, LevelIntegrity: kv.CodeTooLarge} {
+		d := newCostDriver(level)
+		for puts := range slices.Chunk(repeatOperation(kv.Operation{Kind: kv.OperationPut, Key: "k", Value: make([]byte, tree.ChunkBytes-8)}, valueCount), 500) {
+			d.commitOperations(puts...)
+		}
+		appends := repeatOperation(kv.Operation{Kind: kv.OperationAppend, Key: "k", Value: []byte{1}}, valueCount)
+		requireEqual(t, "result of all appends", d.commitOperations(appends...).Result, expected)
+		requireEqual(t, "result of 1,000 appends", d.commitOperations(appends[:1000]...).Result, kv.CodeOK)
+	}
+}
+
+func TestAppendsToOneValueCostOneRewriteInAnEntry(t *testing.T) {
+	const valueBytes, commitCount = 30_000, 2000
+	d := newCostDriver(NewestLevel)
+	d.commitOperations(kv.Operation{Kind: kv.OperationPut, Key: "k", Value: make([]byte, valueBytes)})
+	var batch []byte
+	for range commitCount {
+		batch = AppendCommit(batch, 1, d.buildBody(kv.Operation{Kind: kv.OperationAppend, Key: "k", Value: []byte{1}}))
+	}
+	requireEqual(t, "copied bytes", d.applyBatch(0, batch).Cost.CopiedBytes, tree.ComputeRewrittenBytes(valueBytes))
+	requireEqual(t, "size", len(d.readValue("k")), valueBytes+commitCount)
+}
+
+func TestExpiryCreditCountsTheKeysOfLargeLeases(t *testing.T) {
+	const leaseCount, keyCount = 6, 20_000
+	for level, expected := range map[FeatureLevel]int{LevelCapacity: leaseCount, LevelIntegrity: 3} {
+		d := newCostDriver(level)
+		for index := range leaseCount {
+			id := kv.LeaseID(d.commitOperations(kv.Operation{Kind: kv.OperationGrantLease, TTL: time.Minute}).Version)
+			d.commitOperations(repeatOperation(kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprint(index, "/"), Lease: id}, keyCount)...)
+		}
+		// One lease ends before the commands, and the puts earn a credit of about 24,000.
+		body := d.buildBody(repeatOperation(kv.Operation{Kind: kv.OperationPut, Key: "k", TTL: time.Hour}, 12_000)...)
+		requireEqual(t, "expired leases", d.applyBatch(2*time.Minute, AppendCommit(nil, 1, body)).ExpiredCount/keyCount, expected)
+	}
+}
