@@ -30,6 +30,9 @@ const (
 	// largeLogFactor times CheckpointLogBytes is a log that replays in seconds. A
 	// large store lets it grow so far, however little of the data has changed.
 	largeLogFactor = 16
+	// Work beyond CheckpointLogBytes counts largeWorkFactor times. A large store's log of puts is replayed in large batches,
+	// and that much faster than its cost says, but moves and TTLs are not.
+	largeWorkFactor = 4
 )
 
 // CaptureFunc passes the current replicated state to done, unless Raft stops first.
@@ -129,7 +132,8 @@ func (w *Writer) planCheckpoint(snapshot *statemachine.Snapshot) *treefiles.Plan
 
 // measureLog returns what a restart must replay: the size of the log after the checkpoint, or its work if that is more.
 func (w *Writer) measureLog() int64 {
-	return max(w.Store.LogBytes(), w.Work.MeasureSince(w.Store.Checkpoint().Metadata.GetIndex()))
+	workBytes := w.Work.MeasureSince(w.Store.Checkpoint().Metadata.GetIndex())
+	return max(w.Store.LogBytes(), workBytes+(largeWorkFactor-1)*max(workBytes-w.Config.CheckpointLogBytes, 0))
 }
 
 // measureRewrittenBytes updates rewrittenBytes, once for each CheckpointLogBytes of log.

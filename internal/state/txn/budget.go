@@ -111,6 +111,12 @@ func (b *commitBudget) addRangeCost(cost Cost) error {
 	}
 }
 
+// addScan is addRangeCost for the visit of key.
+func (b *commitBudget) addScan(key string) error {
+	b.total.ScannedCount += len(key) / scannedBytesPerKey
+	return b.addRangeCost(Cost{ScannedCount: 1})
+}
+
 // addRewrite is addCost for the nodes of a value that an append replaces.
 func (b *commitBudget) addRewrite(byteCount int) error {
 	if b.maxRewrittenBytes != 0 && b.rewrittenBytes+byteCount > b.maxRewrittenBytes {

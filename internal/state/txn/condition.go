@@ -42,8 +42,8 @@ func (k *Keyspace) isPrefixUnchanged(condition *kv.Condition) (isUnchanged bool,
 		return false, nil
 	}
 	isUnchanged = true
-	k.editor.Scan(condition.Key, computePrefixEnd(condition.Key), func(_ string, item kv.Item) bool {
-		isUnchanged, err = item.Version <= condition.Version, k.writeSet.budget.addRangeCost(Cost{ScannedCount: 1})
+	k.editor.Scan(condition.Key, computePrefixEnd(condition.Key), func(key string, item kv.Item) bool {
+		isUnchanged, err = item.Version <= condition.Version, k.writeSet.budget.addScan(key)
 		return isUnchanged && err == nil
 	})
 	return isUnchanged, err

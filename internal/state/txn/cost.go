@@ -14,6 +14,8 @@ const (
 	// timePerLifetime covers the attachment of a lease or a TTL, and its expiry.
 	timePerLifetime   = 12 * time.Microsecond
 	timePerCopiedByte = 2 * time.Nanosecond
+	// A scanned key counts once more for each scannedBytesPerKey of its length.
+	scannedBytesPerKey = 64
 )
 
 const (

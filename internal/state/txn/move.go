@@ -154,7 +154,7 @@ func (s *WriteSet) listKeys(start, end string, limit int) []listedKey {
 	unwrittenCount := len(keys)
 	var deletedKeys []string
 	for key := range s.ranges.writtenKeys.Ascend(btreemap.GE(start), btreemap.LT(end)) {
-		if len(keys)-unwrittenCount == limit || !s.addRangeCost(Cost{ScannedCount: 1}) {
+		if len(keys)-unwrittenCount == limit || !s.addScan(key) {
 			break
 		}
 		if state := s.findState(key); state.exists {
@@ -193,7 +193,7 @@ func (s *WriteSet) listUnwrittenKeys(start, end string, limit int) (keys []liste
 				}
 				s.ranges.scanStarts[start] = max(cursor, key+"\x00")
 			}
-			return s.addRangeCost(Cost{ScannedCount: 1}) && cursor == "" && len(keys) < limit
+			return s.addScan(key) && cursor == "" && len(keys) < limit
 		})
 	}
 	return keys
@@ -202,6 +202,13 @@ func (s *WriteSet) listUnwrittenKeys(start, end string, limit int) (keys []liste
 func (s *WriteSet) addRangeCost(cost Cost) (mayContinue bool) {
 	if s.Err == nil {
 		s.Err = s.budget.addRangeCost(cost)
+	}
+	return s.Err == nil
+}
+
+func (s *WriteSet) addScan(key string) (mayContinue bool) {
+	if s.Err == nil {
+		s.Err = s.budget.addScan(key)
 	}
 	return s.Err == nil
 }
