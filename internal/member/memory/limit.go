@@ -14,9 +14,6 @@ import (
 	"holloway.example/rootcast/internal/platform/slab"
 )
 
-// systemDivisor sets the part of the RAM that is left to the kernel, the broker and other programs.
-const systemDivisor = 16
-
 // limit is one bound on the memory of the process.
 type limit struct {
 	cause      string
@@ -38,20 +35,15 @@ func (l limit) getAvailableBytes() uint64 { return l.totalBytes - min(l.reserved
 // readLimits returns the limits that the kernel enforces. With an error, it returns those that it could read.
 func readLimits() ([]limit, error) {
 	status, statusErr := readProcessStatus()
-	ramBytes, ramErr := memlimit.FromSystem()
-	var limits []limit
-	if ramErr == nil {
-		limits = append(limits, limit{cause: "RAM", totalBytes: ramBytes - ramBytes/systemDivisor, usedBytes: status.RssAnon, isShared: true})
-	}
+	knownBytes := readRuntimeMetric("/memory/classes/total:bytes") + slab.ReadUsage().MappedBytes
+	machine, machineErr := readMachineMemory()
+	limits := machine.listLimits(&status, knownBytes)
 	cgroupBytes, cgroupErr := memlimit.FromCgroup()
 	if cgroupErr == nil {
 		limits = append(limits, limit{cause: "cgroup", totalBytes: cgroupBytes, usedBytes: status.RssAnon, isShared: true})
 	} else if errors.Is(cgroupErr, memlimit.ErrNoLimit) || errors.Is(cgroupErr, memlimit.ErrNoCgroup) {
 		cgroupErr = nil
 	}
-	runtimeBytes := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
-	metrics.Read(runtimeBytes)
-	knownBytes := runtimeBytes[0].Value.Uint64() + slab.ReadUsage().MappedBytes
 	addRlimit := func(resource int, cause string, usedBytes uint64) {
 		var rlimit unix.Rlimit
 		if unix.Getrlimit(resource, &rlimit) == nil && rlimit.Cur != unix.RLIM_INFINITY {
@@ -62,7 +54,13 @@ func readLimits() ([]limit, error) {
 	}
 	addRlimit(unix.RLIMIT_DATA, "RLIMIT_DATA", status.VmData)
 	addRlimit(unix.RLIMIT_AS, "RLIMIT_AS", status.VmSize)
-	return limits, errors.Join(statusErr, ramErr, cgroupErr)
+	return limits, errors.Join(statusErr, machineErr, cgroupErr)
+}
+
+func readRuntimeMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
 
 func readProcessStatus() (procfs.ProcStatus, error) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,6 +28,19 @@ func TestSmallestLimitIsSelected(t *testing.T) {
 	} {
 		if actual := selectLimit(test.limits, test.options); actual.cause != test.expectedCause || actual.totalBytes != test.expectedBytes {
 			t.Errorf("limits %+v with options %+v give %+v, expected %d bytes by %q", test.limits, test.options, actual, test.expectedBytes, test.expectedCause)
+		}
+	}
+}
+
+func TestMachineLimitFollowsHugePagesAndStrictOvercommit(t *testing.T) {
+	for machine, expectedBytes := range map[machineMemory]uint64{
+		{ramBytes: 64 * gibibyte}:                                  60 * gibibyte,
+		{ramBytes: 64 * gibibyte, hugetlbBytes: 48 * gibibyte}:     15 * gibibyte,
+		{ramBytes: 64 * gibibyte, commitLimitBytes: 32 * gibibyte}: 30 * gibibyte,
+		{ramBytes: 64 * gibibyte, commitLimitBytes: 96 * gibibyte}: 60 * gibibyte,
+	} {
+		if actual := selectLimit(machine.listLimits(new(procfs.ProcStatus), 0), Options{}); actual.totalBytes != expectedBytes {
+			t.Errorf("%+v gives %+v, expected %d bytes", machine, actual, expectedBytes)
 		}
 	}
 }
