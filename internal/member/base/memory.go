@@ -13,7 +13,7 @@ type Memory interface {
 	// AddRequiredExport is AddExport for a reader that must complete. A shortage instead calls advance, under
 	// the same rules, which reads byteCount further, and reports whether it has then released the snapshot.
 	AddRequiredExport(advance func(byteCount int) (isReleased bool)) (remove func())
-	// CheckImport returns an error if the nodes that were imported so far leave too little memory to serve them.
+	// CheckImport returns an error if the records that were imported so far leave too little memory to serve them.
 	CheckImport() error
 }
 

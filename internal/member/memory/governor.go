@@ -149,10 +149,19 @@ func (g *Governor) GetLimit() kv.MemoryLimit { return g.current.Load().limit }
 
 // CheckImport implements member.Memory.
 func (g *Governor) CheckImport() error {
-	if current := g.current.Load(); slab.ReadUsage().OccupiedBytes > current.nodeBytes && !current.fitsAfterCollection() {
-		return fmt.Errorf("the data does not fit: %s, which has room for %d MiB", current.limit, current.nodeBytes>>20)
+	current := g.current.Load()
+	if !current.hasRoomForImport() {
+		if tree.Reclaim(); !current.hasRoomForImport() {
+			return fmt.Errorf("the data does not fit: %s, which has room for %d MiB", current.limit, current.nodeBytes>>20)
+		}
 	}
 	return nil
+}
+
+// hasRoomForImport lets the heap, which has the leases and their keys, use what the nodes leave free. It needs a quarter more than is live.
+func (b budget) hasRoomForImport() bool {
+	occupiedBytes := slab.ReadUsage().OccupiedBytes
+	return occupiedBytes <= b.nodeBytes && occupiedBytes+readRuntimeMetric("/gc/heap/live:bytes")*5/4 <= b.nodeBytes+b.heapBytes
 }
 
 func (b budget) fitsAfterCollection() bool {

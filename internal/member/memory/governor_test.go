@@ -66,6 +66,19 @@ func TestShortageReleasesHistoryAndThenAllButTheOldestExport(t *testing.T) {
 	}
 }
 
+func TestImportMustFitInTheHeapToo(t *testing.T) {
+	g := newGovernor(t, false)
+	leases := make([]byte, 400<<20)
+	runtime.GC()
+	if err := g.CheckImport(); err == nil {
+		t.Error("400 MiB on the heap fit in 512 MiB, expected an error")
+	}
+	runtime.KeepAlive(leases)
+	if err := g.CheckImport(); err != nil {
+		t.Errorf("garbage counts against an import: %v", err)
+	}
+}
+
 func TestGarbageAbortsNoExport(t *testing.T) {
 	g, editor := newGovernor(t, true), tree.New(1).Edit()
 	quotaBytes := g.GetLimit().QuotaBytes
