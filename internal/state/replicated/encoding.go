@@ -26,6 +26,7 @@ const (
 	RecordJobs
 	RecordDirectories
 	RecordBacklog
+	RecordRangeDebts
 	RecordTimelines byte = 40
 )
 

@@ -145,7 +145,7 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 		return i.machine.leases.ImportRecord(&i.codec, kind, body)
 	case replicated.RecordPolicy:
 		return i.machine.rules.ImportRecord(&i.codec, body, i.machine.level)
-	case replicated.RecordDeletions, replicated.RecordDirectories, replicated.RecordBacklog:
+	case replicated.RecordDeletions, replicated.RecordDirectories, replicated.RecordBacklog, replicated.RecordRangeDebts:
 		return i.machine.keys.ImportRecord(&i.codec, kind, body)
 	case replicated.RecordJobs:
 		return i.machine.jobs.ImportRecord(&i.codec, body)

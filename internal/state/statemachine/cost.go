@@ -32,7 +32,7 @@ func splitBacklog(batch []byte) (entryCount uint64, rest []byte) {
 
 func (m *Machine) startEntry(batch []byte) {
 	entryCount, _ := splitBacklog(batch)
-	m.keys.StartEntry(m.index, m.version, m.index-1-min(entryCount, m.index-1))
+	m.keys.StartEntry(m.getContext(), m.index, m.index-1-min(entryCount, m.index-1))
 }
 
 func (m *Machine) addCost(cost txn.Cost) {

@@ -77,6 +77,31 @@ func TestBacklogRefusesRevocationOfLargeLease(t *testing.T) {
 	}
 }
 
+func TestUsersTakeTurnsAtTheRangeAllowance(t *testing.T) {
+	for level, expected := range map[FeatureLevel]kv.Code{LevelCapacity: kv.CodeOverloaded, LevelIntegrity: kv.CodeOK} {
+		d := newCostDriver(level)
+		copyKeys := func(user uint32) kv.Code {
+			return d.commitUnpublished(d.index, user, kv.Operation{Kind: kv.OperationCopyOverwriting, Key: fmt.Sprint(user, "/a/"), Value: fmt.Append(nil, user, "/b/"), Delta: kv.AllKeys})
+		}
+		d.commitOperations(slices.Concat(repeatOperation(buildPut("1/a/", ""), 20_000), repeatOperation(buildPut("2/a/", ""), 200))...)
+		requireEqual(t, "result of the first copy", copyKeys(1), kv.CodeOK)
+		d.Machine = restoreState(t, d.State())
+		requireEqual(t, "result of its user's next copy", copyKeys(1), kv.CodeOverloaded)
+		requireEqual(t, "result of another user's copy", copyKeys(2), expected)
+		requireEqual(t, "result of that user's next copy", copyKeys(2), kv.CodeOverloaded)
+
+		// Each key needs a write of its own.
+		var puts []kv.Operation
+		for index := range 200 {
+			puts = append(puts, buildPut("1/r/"+string([]byte{byte(index + 1)}), ""))
+		}
+		d.commitOperations(puts...)
+		requireEqual(t, "result of a range deletion", d.commitUnpublished(d.index, 1, kv.Operation{Kind: kv.OperationDeleteRange, Key: "1/r/\x01", Value: []byte("1/r/\xfe")}), expected)
+		d.applyBatch(time.Second, nil)
+		requireEqual(t, "result after a second", copyKeys(1), kv.CodeOK)
+	}
+}
+
 func TestAppendsOfOneCommitAreLimitedFromLevelIntegrity(t *testing.T) {
 	const valueCount = 1100
 	for level, expected := range map[FeatureLevel]kv.Code{LevelCapacity: kv.CodeOK, LevelIntegrity: kv.CodeTooLarge} {

@@ -32,9 +32,9 @@ func (m *Machine) applyExpiry(body []byte) {
 
 // applyEntry advances log time by elapsed, ends what is then due, and applies the commands of batch.
 func (m *Machine) applyEntry(elapsed time.Duration, batch []byte) {
-	m.startEntry(batch)
 	previousTime := m.logTime
 	m.logTime += elapsed
+	m.startEntry(batch)
 	m.pending.Barriers = m.barriers.ExpireRounds(m.getContext(), m.pending.Barriers, m.abandonGatheredValues)
 	isPaced := m.level >= LevelCapacity
 	if isPaced {

@@ -20,70 +20,69 @@ const (
 	maxChargeCount    = int(maxBacklogTime/freeTime) + 1
 )
 
-// backlogCharge is the time of one commit in the entry at index.
-type backlogCharge struct {
-	index uint64
-	user  uint32
-	time  time.Duration
+func (k *Keyspace) isBacklogFull(user uint32) bool {
+	return k.backlog.totalTime > 0 && userBacklogFactor*k.backlog.userTimes[user] >= maxBacklogTime-k.backlog.totalTime
 }
 
-func (c backlogCharge) computeChecksum() uint64 {
-	return replicated.HashNumbers(c.index, uint64(c.user), uint64(c.time))
+// charge is the time of one commit. It counts against its user until a clock of the table's choice reaches end.
+type charge struct {
+	end  uint64
+	user uint32
+	time time.Duration
 }
 
-// backlogLog is the replicated part of a backlogTable. Its charges never change, so a copy shares them.
-type backlogLog struct {
-	charges  []backlogCharge // oldest first
-	checksum uint64          // of charges
+func (c charge) computeChecksum() uint64 {
+	return replicated.HashNumbers(c.end, uint64(c.user), uint64(c.time))
+}
+
+// chargeLog is the replicated part of a chargeTable. Its charges never change, so a copy shares them.
+type chargeLog struct {
+	charges  []charge // in the order of their ends
+	checksum uint64   // of charges
 }
 
 // Code implements wire.Layout.
-func (l *backlogLog) Code(c *wire.Codec) {
-	wire.Slice(c, &l.charges, maxChargeCount, func(c *wire.Codec, charge *backlogCharge) {
-		c.Uint64(&charge.index)
-		wire.Uint(c, &charge.user)
-		c.Int64((*int64)(&charge.time))
+func (l *chargeLog) Code(c *wire.Codec) {
+	wire.Slice(c, &l.charges, maxChargeCount, func(c *wire.Codec, next *charge) {
+		c.Uint64(&next.end)
+		wire.Uint(c, &next.user)
+		c.Int64((*int64)(&next.time))
 	})
 }
 
-// backlogTable holds the costly commits that the leader had not published when it proposed the current entry.
-// It is empty below replicated.LevelIntegrity.
-type backlogTable struct {
-	backlogLog
+// chargeTable sums the charges that have not ended. It is empty below replicated.LevelIntegrity.
+type chargeTable struct {
+	chargeLog
 	totalTime time.Duration
 	userTimes map[uint32]time.Duration
 }
 
-func (t *backlogTable) isFull(user uint32) bool {
-	return t.totalTime > 0 && userBacklogFactor*t.userTimes[user] >= maxBacklogTime-t.totalTime
-}
-
-func (t *backlogTable) addCharge(charge backlogCharge) {
+func (t *chargeTable) addCharge(added charge) {
 	if t.userTimes == nil {
 		t.userTimes = map[uint32]time.Duration{}
 	}
-	t.charges, t.checksum = append(t.charges, charge), t.checksum+charge.computeChecksum()
-	t.totalTime += charge.time
-	t.userTimes[charge.user] += charge.time
+	t.charges, t.checksum = append(t.charges, added), t.checksum+added.computeChecksum()
+	t.totalTime += added.time
+	t.userTimes[added.user] += added.time
 }
 
-func (t *backlogTable) importLog(codec *wire.Codec, body []byte) error {
-	var decoded backlogLog
+func (t *chargeTable) importLog(codec *wire.Codec, body []byte) error {
+	var decoded chargeLog
 	err := codec.Parse(body, &decoded)
-	for _, charge := range decoded.charges {
-		t.addCharge(charge)
+	for _, next := range decoded.charges {
+		t.addCharge(next)
 	}
 	return err
 }
 
-// dropCharges removes those of the entries up to index.
-func (t *backlogTable) dropCharges(index uint64) {
-	for len(t.charges) > 0 && t.charges[0].index <= index {
-		charge := t.charges[0]
-		t.charges, t.checksum = t.charges[1:], t.checksum-charge.computeChecksum()
-		t.totalTime -= charge.time
-		if t.userTimes[charge.user] -= charge.time; t.userTimes[charge.user] == 0 {
-			delete(t.userTimes, charge.user)
+// dropCharges removes those whose end is at most now.
+func (t *chargeTable) dropCharges(now uint64) {
+	for len(t.charges) > 0 && t.charges[0].end <= now {
+		oldest := t.charges[0]
+		t.charges, t.checksum = t.charges[1:], t.checksum-oldest.computeChecksum()
+		t.totalTime -= oldest.time
+		if t.userTimes[oldest.user] -= oldest.time; t.userTimes[oldest.user] == 0 {
+			delete(t.userTimes, oldest.user)
 		}
 	}
 }

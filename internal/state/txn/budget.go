@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -14,6 +15,9 @@ const (
 	rangeWorkShare = 4
 	// maxRangeBurst is the work that may start at once.
 	maxRangeBurst = 25 * time.Millisecond
+	// From replicated.LevelIntegrity on, a user that has used none of the share which is still owed may add to it, up to maxRangeDebt of log time.
+	// It then waits until all before it is paid, so users take turns however many callers they have.
+	maxRangeDebt = 5 * time.Second
 )
 
 var (
@@ -51,6 +55,9 @@ type commitBudget struct {
 	total Cost
 	// rangeCost is that of moves, copies, range deletions and prefix conditions, by the rules of replicated.LevelCapacity.
 	rangeCost Cost
+	// coveringCount counts the writes of range deletions, unless countsCoveringAsMoved puts them in rangeCost.
+	coveringCount         int
+	countsCoveringAsMoved bool
 	// pacedTime is the part of total for which the leader has made the commit wait.
 	pacedTime time.Duration
 	// maxRewrittenBytes, unless it is zero, bounds rewrittenBytes.
@@ -117,6 +124,16 @@ func (b *commitBudget) addScan(key string) error {
 	return b.addRangeCost(Cost{ScannedCount: 1})
 }
 
+// addCoveringWrite is addCost for one write of a range deletion, which covers any number of keys from firstKey on.
+func (b *commitBudget) addCoveringWrite(firstKey string) error {
+	if b.countsCoveringAsMoved {
+		return cmp.Or(b.addRangeCost(Cost{KeyCount: 1}), b.addCost(Cost{CopiedBytes: len(firstKey)}))
+	}
+	b.coveringCount++
+	return cmp.Or(kv.CheckLimit("count of the prefixes that cover the commit's ranges", b.coveringCount, kv.MaxCommitOperations),
+		b.addCost(Cost{KeyCount: 1, CopiedBytes: len(firstKey)}))
+}
+
 // addRewrite is addCost for the nodes of a value that an append replaces.
 func (b *commitBudget) addRewrite(byteCount int) error {
 	if b.maxRewrittenBytes != 0 && b.rewrittenBytes+byteCount > b.maxRewrittenBytes {
@@ -135,9 +152,10 @@ type entryState struct {
 	copiedBytes         int
 }
 
-// StartEntry precedes the commits of the entry at index, which follows version. Its leader had published all entries up to publishedIndex.
-func (k *Keyspace) StartEntry(index, version, publishedIndex uint64) {
-	k.entry = entryState{index: index, firstVersion: version + 1}
+// StartEntry precedes the commits of the entry at index, whose leader had published all entries up to publishedIndex.
+func (k *Keyspace) StartEntry(context replicated.Context, index, publishedIndex uint64) {
+	k.entry = entryState{index: index, firstVersion: context.Version + 1}
+	k.rangeDebts.dropCharges(uint64(context.LogTime))
 	k.backlog.dropCharges(publishedIndex)
 }
 
@@ -146,15 +164,18 @@ func (k *Keyspace) StartEntry(index, version, publishedIndex uint64) {
 // EndCommit must follow in either case.
 func (k *Keyspace) StartCommit(context replicated.Context, user uint32, request *kv.Txn, isPaced bool) error {
 	budget, requestCost := &k.writeSet.budget, computeRequestCost(len(request.Conditions), request.Operations)
+	rangeDebt := k.directories.rangeWorkEnd - context.LogTime
 	*budget = commitBudget{
-		isThrottled: k.directories.rangeWorkEnd > context.LogTime+rangeWorkShare*maxRangeBurst, entryFirstVersion: k.entry.firstVersion, user: user,
+		isThrottled: rangeDebt > rangeWorkShare*maxRangeBurst, countsCoveringAsMoved: context.Level < replicated.LevelIntegrity,
+		entryFirstVersion: k.entry.firstVersion, user: user,
 	}
 	if isPaced {
 		budget.pacedTime = requestCost.EstimateTime()
 	}
 	if context.Level >= replicated.LevelIntegrity {
+		budget.isThrottled = budget.isThrottled && (rangeDebt > maxRangeDebt || k.rangeDebts.userTimes[user] > 0)
 		budget.maxRewrittenBytes = k.GetMaxRewrittenBytes()
-		budget.isBacklogged, budget.isEntryFull = k.backlog.isFull(user), k.entry.copiedBytes >= budget.maxRewrittenBytes/2
+		budget.isBacklogged, budget.isEntryFull = k.isBacklogFull(user), k.entry.copiedBytes >= budget.maxRewrittenBytes/2
 	}
 	return budget.addCost(requestCost)
 }
@@ -170,6 +191,9 @@ func (k *Keyspace) EndCommit(context replicated.Context, isApplied bool) Cost {
 	budget := &k.writeSet.budget
 	if !budget.isThrottled && !budget.rangeCost.fitsWithin(freeRangeCost) {
 		k.directories.rangeWorkEnd = max(k.directories.rangeWorkEnd, context.LogTime) + rangeWorkShare*budget.rangeCost.EstimateTime()
+		if context.Level >= replicated.LevelIntegrity {
+			k.rangeDebts.addCharge(charge{uint64(k.directories.rangeWorkEnd), budget.user, budget.rangeCost.EstimateTime()})
+		}
 	}
 	if !isApplied {
 		// Evaluation only adds up the sizes of the chunks.
@@ -178,7 +202,7 @@ func (k *Keyspace) EndCommit(context replicated.Context, isApplied bool) Cost {
 		k.entry.copiedBytes += budget.total.CopiedBytes
 	}
 	if unpacedTime := budget.getUnpacedTime(); context.Level >= replicated.LevelIntegrity && !budget.isBacklogged && unpacedTime > freeTime {
-		k.backlog.addCharge(backlogCharge{k.entry.index, budget.user, unpacedTime})
+		k.backlog.addCharge(charge{k.entry.index, budget.user, unpacedTime})
 	}
 	return budget.total
 }

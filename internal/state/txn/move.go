@@ -115,10 +115,12 @@ func (s *WriteSet) readValue(key string, state keyState) []byte {
 func (s *WriteSet) evaluateRangeDeletion(start, end string) {
 	for cursor := start; ; {
 		keys := s.listKeys(cursor, end, 2)
-		if len(keys) == 0 || !s.addRangeCost(Cost{KeyCount: 1}) {
+		if len(keys) == 0 || s.Err != nil {
 			return
 		}
-		s.Err = s.budget.addCost(Cost{CopiedBytes: len(keys[0].key)})
+		if s.Err = s.budget.addCoveringWrite(keys[0].key); s.Err != nil {
+			return
+		}
 		prefix, isWithin := findPrefixWithin(keys[0].key, start, end)
 		if isWithin && len(keys) == 2 && strings.HasPrefix(keys[1].key, prefix) {
 			s.addBlindWrite(Write{Kind: WriteDeletePrefix, Origin: OriginRange, Key: prefix})

@@ -7,14 +7,14 @@ import (
 
 // State is the replicated part of a Keyspace, apart from its tree and limits. It is immutable.
 type State struct {
-	deletions   deletionLog
-	directories directoryLog
-	backlog     backlogLog
+	deletions           deletionLog
+	directories         directoryLog
+	backlog, rangeDebts chargeLog
 }
 
 // CaptureState takes constant time.
 func (k *Keyspace) CaptureState() State {
-	return State{k.deletions.deletionLog, directoryLog{k.directories.deletionLog, k.directories.rangeWorkEnd}, k.backlog.backlogLog}
+	return State{k.deletions.deletionLog, directoryLog{k.directories.deletionLog, k.directories.rangeWorkEnd}, k.backlog.chargeLog, k.rangeDebts.chargeLog}
 }
 
 // ComputeChecksum returns the digest's checksum of s and of the staged batch, which share one field.
@@ -25,7 +25,7 @@ func (s *State) ComputeChecksum(level replicated.Level, stagedChecksum uint64) (
 	if level >= replicated.LevelCapacity {
 		checksum = replicated.HashNumbers(checksum, s.directories.horizon, s.directories.checksum, uint64(s.directories.rangeWorkEnd))
 	}
-	return checksum + s.backlog.checksum
+	return checksum + s.backlog.checksum + s.rangeDebts.checksum
 }
 
 // ExportDeletions emits the replicated.RecordDeletions.
@@ -33,11 +33,14 @@ func (s *State) ExportDeletions(emitRecord replicated.EmitFunc) {
 	emitRecord(replicated.RecordDeletions, &s.deletions)
 }
 
-// ExportDirectories emits the replicated.RecordDirectories, and the replicated.RecordBacklog unless that is empty.
+// ExportDirectories emits the replicated.RecordDirectories, and the replicated.RecordBacklog and RecordRangeDebts unless they are empty.
 func (s *State) ExportDirectories(emitRecord replicated.EmitFunc) {
 	emitRecord(replicated.RecordDirectories, &s.directories)
 	if len(s.backlog.charges) > 0 {
 		emitRecord(replicated.RecordBacklog, &s.backlog)
+	}
+	if len(s.rangeDebts.charges) > 0 {
+		emitRecord(replicated.RecordRangeDebts, &s.rangeDebts)
 	}
 }
 
@@ -48,6 +51,8 @@ func (k *Keyspace) ImportRecord(codec *wire.Codec, kind byte, body []byte) error
 		return k.deletions.importLog(codec, body)
 	case replicated.RecordBacklog:
 		return k.backlog.importLog(codec, body)
+	case replicated.RecordRangeDebts:
+		return k.rangeDebts.importLog(codec, body)
 	default:
 		return k.directories.importLog(codec, body)
 	}
