@@ -69,9 +69,18 @@ func (t *Table) checkLeaseCount(user uint32) error {
 	return nil
 }
 
-// CheckWrites returns an error if a put names a lease that has ended, or would pass a limit.
-// It gives no credit for the keys that the transaction detaches.
+// CheckWrites returns an error if a put names a lease that has ended, or if writes would pass a limit.
+// From replicated.LevelIntegrity on, the keys that they detach are credited, except by a prefix deletion.
 func (t *Table) CheckWrites(context replicated.Context, user uint32, writes []txn.Write) error {
+	err := t.checkAddedKeys(context, user, writes)
+	if err != nil && context.Level >= replicated.LevelIntegrity && t.fitsWithCredit(context, user, writes) {
+		return nil
+	}
+	return err
+}
+
+// checkAddedKeys is CheckWrites without credit, and so reads no key of a write that has no lifetime.
+func (t *Table) checkAddedKeys(context replicated.Context, user uint32, writes []txn.Write) error {
 	var addedCounts map[kv.LeaseID]int
 	isCounted := map[leasedKey]bool{}
 	initialBytes := t.summarizeAttachments().totalBytes
@@ -112,10 +121,7 @@ func (t *Table) CheckWrites(context replicated.Context, user uint32, writes []tx
 	if totalBytes == initialBytes {
 		return nil
 	}
-	limitBytes, explanation := t.limitByLeaseQuota(t.limits.LeasedKeyBytes, 1, t.MeasureBytes()-initialBytes)
-	if user != 0 {
-		limitBytes -= limitBytes / 4 // reserved for users with full access
-	}
+	limitBytes, explanation := t.computeKeyLimit(user)
 	if totalBytes > limitBytes {
 		return kv.Errorf(kv.CodeQuotaExceeded, "keys with a lease or a TTL would take %d bytes, and the limit is %d%s", totalBytes, limitBytes, explanation)
 	}
@@ -124,6 +130,15 @@ func (t *Table) CheckWrites(context replicated.Context, user uint32, writes []tx
 		return t.checkAttachmentShares(context, user, writes, freeBytes)
 	}
 	return nil
+}
+
+// computeKeyLimit returns the limit on the keys with a lifetime, for a write by user.
+func (t *Table) computeKeyLimit(user uint32) (limitBytes uint64, explanation leaseLimitCause) {
+	limitBytes, explanation = t.limitByLeaseQuota(t.limits.LeasedKeyBytes, 1, uint64(t.leases.Len())*OverheadBytes)
+	if user != 0 {
+		limitBytes -= limitBytes / 4 // reserved for users with full access
+	}
+	return limitBytes, explanation
 }
 
 // checkAttachmentShares lets the keys with a lifetime under one grant take no more than

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,6 +100,27 @@ func TestUsersTakeTurnsAtTheRangeAllowance(t *testing.T) {
 		requireEqual(t, "result of a range deletion", d.commitUnpublished(d.index, 1, kv.Operation{Kind: kv.OperationDeleteRange, Key: "1/r/\x01", Value: []byte("1/r/\xfe")}), expected)
 		d.applyBatch(time.Second, nil)
 		requireEqual(t, "result after a second", copyKeys(1), kv.CodeOK)
+	}
+}
+
+func TestFullLeaseQuotaCountsTheResultOfACommit(t *testing.T) {
+	buildMove := func(destination string) kv.Operation {
+		return kv.Operation{Kind: kv.OperationMove, Key: "1/a/", Value: []byte(destination), Delta: 1}
+	}
+	for level, expected := range map[FeatureLevel]kv.Code{LevelCapacity: kv.CodeQuotaExceeded, LevelIntegrity: kv.CodeOK} {
+		for _, user := range []uint32{0, 1} {
+			d := newCostDriver(level)
+			d.applyBatch(0, AppendMemoryLimit(nil, kv.MemoryLimit{Bytes: 1 << 30, QuotaBytes: 128 << 20, LeaseQuotaBytes: 10_000}))
+			put := kv.Operation{Kind: kv.OperationPut, TTL: time.Hour}
+			for index := 10; d.commitUnpublished(d.index, user, kv.Operation{Kind: put.Kind, Key: fmt.Sprint("1/a/", index), TTL: put.TTL}) == kv.CodeOK; index++ {
+				put.Key = fmt.Sprint("1/c/", index)
+			}
+			requireEqual(t, "result of a move", d.commitUnpublished(d.index, user, buildMove("1/b/")), expected)
+			requireEqual(t, "result of a deletion and a put", d.commitUnpublished(d.index, user, kv.Operation{Kind: kv.OperationDelete, Key: "1/a/20"}, put), expected)
+			requireEqual(t, "result of a move that lengthens its key", d.commitUnpublished(d.index, user, buildMove("1/"+strings.Repeat("b", 200)+"/")), kv.CodeQuotaExceeded)
+			put.Key = "1/a/11"
+			requireEqual(t, "result of a move and a put of its source", d.commitUnpublished(d.index, user, kv.Operation{Kind: kv.OperationMove, Key: "1/a/", Value: []byte("1/b/"), Delta: 2}, put), kv.CodeQuotaExceeded)
+		}
 	}
 }
 
