@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/state/replicated"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 // MaxExpiryCount bounds the deadlines and keys of one expiry. With one more lease, it is below kv.MaxCommitOperations.
@@ -83,13 +85,24 @@ func (t *Table) ScanKeys(prefix string) iter.Seq[string] {
 	}
 }
 
-// LimitDeadlines makes the keys with a TTL under prefix expire no later than deadline.
-func (t *Table) LimitDeadlines(prefix string, deadline time.Duration) {
+// maxUnlimitedKeys bounds the keys that LimitDeadlines visits in vain. A user could otherwise repeat that visit of any number of keys.
+const maxUnlimitedKeys = 1024
+
+// LimitDeadlines makes the keys with a TTL under prefix expire no later than deadline. From replicated.LevelIntegrity
+// on, it stops after kv.MaxLeaseKeys such keys or maxUnlimitedKeys others, and the rest keep their deadlines.
+func (t *Table) LimitDeadlines(level replicated.Level, prefix string, deadline time.Duration) (cost txn.Cost) {
 	for key := range t.ScanKeys(prefix) {
 		if attached, _ := t.attachments.findAttachment(key); attached.lease == 0 && attached.deadline > deadline {
 			t.setDeadline(attached, deadline)
+			cost.KeyCount++
+		} else {
+			cost.ScannedCount++
+		}
+		if level >= replicated.LevelIntegrity && (cost.KeyCount == kv.MaxLeaseKeys || cost.ScannedCount == maxUnlimitedKeys) {
+			break
 		}
 	}
+	return cost
 }
 
 func (t *Table) setDeadline(attached attachment, deadline time.Duration) {

@@ -124,6 +124,16 @@ func TestFullLeaseQuotaCountsTheResultOfACommit(t *testing.T) {
 	}
 }
 
+func TestAbandonedAllgatherVisitsFewKeysAgain(t *testing.T) {
+	d, name := newCostDriver(NewestLevel), kv.FormatGatherBarrier("1/g")
+	d.commitOperations(repeatOperation(kv.Operation{Kind: kv.OperationPut, Key: name + "/", TTL: time.Hour}, 5000)...)
+	for _, expectedCount := range []int{5000, 1024} {
+		d.abandonGatheredValues(name)
+		cost := d.Publish().Cost
+		requireEqual(t, "visited keys", cost.KeyCount+cost.ScannedCount, expectedCount)
+	}
+}
+
 func TestAppendsOfOneCommitAreLimitedFromLevelIntegrity(t *testing.T) {
 	const valueCount = 1100
 	for level, expected := range map[FeatureLevel]kv.Code{LevelCapacity: kv.CodeOK, LevelIntegrity: kv.CodeTooLarge} {

@@ -80,7 +80,7 @@ func (m *Machine) isGatherBarrier(name string) bool {
 // abandonGatheredValues follows the withdrawal or the expiry of a round's last rank.
 func (m *Machine) abandonGatheredValues(name string) {
 	if m.isGatherBarrier(name) {
-		m.leases.LimitDeadlines(name+"/", m.logTime+abandonedValueTTL)
+		m.addCost(m.leases.LimitDeadlines(m.level, name+"/", m.logTime+abandonedValueTTL))
 	}
 }
 
