@@ -1,3 +1,7 @@
+//go:build !race
+
+// The race detector makes these loads five times slower, and .ci/audit runs them without it.
+
 package apply
 
 import (
