@@ -6,8 +6,8 @@ import "context"
 // the session then covers every participant's earlier writes. It leaves no keys, and each node receives the values once.
 //
 // Its rounds are separate from those of Barrier with the same name, and fail in the same ways. After an error, the session's
-// next call for name and rank resumes the round, and should pass the same value. The values of a completed round
-// last for 10 s, and then while ranks read them, so a call that resumes it much later fails with ErrSnapshotExpired.
+// next call for name and rank resumes the round, and should pass the same value. The store retains the values of a completed round
+// until every rank has them. ErrSnapshotExpired means that the round completed, and that its values were deleted or did not fit.
 func (s *Session) Allgather(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error) {
 	return s.core.Allgather(ctx, name, rank, size, value, s.client.runFence)
 }

@@ -112,15 +112,15 @@ func (c *connection) RoundTrip(ctx context.Context, request wire.Request, reply 
 	if call.err != nil {
 		// An older broker would scan its requests for each canceled watch, and end none.
 		if wire.IsWithdrawable(request) && (request.Type() != wire.TypeWatch || c.Revision >= wire.RevisionCapacity) {
-			c.sendOneWay(call.id, &wire.Withdraw{}) // The request's reply is still due, so there is a reader.
+			c.SendOneWay(call.id, &wire.Withdraw{}) // The request's reply is still due, so there is a reader.
 		}
 		return c.NewNoReplyError(call.err)
 	}
 	return c.ParseReply(&call.codec, call.replyType, call.body, reply)
 }
 
-// sendOneWay sends a message that has no reply.
-func (c *connection) sendOneWay(id uint64, message wire.Message) {
+// SendOneWay implements clientcore.OneWaySender.
+func (c *connection) SendOneWay(id uint64, message wire.Message) {
 	if c.isClosed.Load() {
 		return
 	}

@@ -8,7 +8,6 @@ import (
 
 	"holloway.example/rootcast/internal/client/clientcore"
 	"holloway.example/rootcast/internal/model/kv"
-	"holloway.example/rootcast/internal/model/wire"
 )
 
 // Snapshot reads at exactly one version, or fails with ErrSnapshotExpired. It
@@ -97,9 +96,4 @@ func (s *Snapshot) List(ctx context.Context, prefix string, options ...ReadOptio
 			yield(Entry{}, err)
 		}
 	}
-}
-
-// SendUnpin implements clientcore.Unpinner.
-func (c *connection) SendUnpin(version uint64) {
-	c.sendOneWay(wire.UnpinID, &wire.Unpin{Version: version})
 }

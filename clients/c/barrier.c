@@ -304,7 +304,14 @@ static rootcast_status contribute_value(struct barrier *barrier, char *key, root
                               .key = {key, barrier->name.size + GATHER_KEY_SUFFIX_BYTES},
                               .value = value};
     rootcast_status status = commit_before_barrier(barrier, (rootcast_txn){.operations = &put, .operation_count = 1}, &written);
-    RETURN_IF_ERROR(status == ROOTCAST_OUTCOME_UNKNOWN ? abort_wait(barrier) : status);
+    if (status == ROOTCAST_OUTCOME_UNKNOWN) {
+      char reason[sizeof last_error.message];
+      strcpy(reason, last_error.message);
+      abort_barrier(barrier, "may lack the value");
+      extend_error(" of rank %d: %s", barrier->rank, reason);
+      return ROOTCAST_BARRIER_ABORTED;
+    }
+    RETURN_IF_ERROR(status);
   }
   return pass_barrier(barrier, written.store, token);
 }
@@ -334,6 +341,53 @@ static rootcast_status check_own_value(const struct barrier *barrier, const stru
   return ROOTCAST_BARRIER_ABORTED;
 }
 
+// Replaces version, whose snapshot has expired, by one that has the round's values, or by zero if the round had none.
+static rootcast_status recall_gathered_values(const struct barrier *barrier, uint64_t release_version, uint64_t *version) {
+  struct request request = {.call = barrier->call};
+  uint64_t outcome = GATHER_UNKNOWN, recall_version = 0;
+  while (start_attempt(&request)) {
+    if (request.connection->revision < REVISION_INTEGRITY) continue;
+    struct buffer *frame = begin_frame(&request, TYPE_GATHER_RECALL, TYPE_GATHER_RECALL_REPLY);
+    append_bytes(frame, barrier->name);
+    append_uint(frame, release_version);
+    append_uint(frame, *version);
+    if (!exchange_frames(&request)) continue;
+    outcome = take_uint(&request.reply);
+    recall_version = take_uint(&request.reply);
+    accept_reply(&request, recall_version);
+  }
+  RETURN_IF_ERROR(request.status);
+  if (outcome != GATHER_VOID && outcome != GATHER_COMPLETE)
+    return abort_barrier(&(struct barrier){.printed_name = barrier->printed_name},
+                         "has no record any more of whether the round had all its values");
+  if (outcome == GATHER_COMPLETE && recall_version <= *version)
+    return set_error(ROOTCAST_SNAPSHOT_EXPIRED,
+                     "the allgather completed at version %" PRIu64 ", and the store no longer has its values", release_version);
+  *version = recall_version;
+  return ROOTCAST_OK;
+}
+
+// Makes one attempt, since a lost receipt only makes the store retain the values for longer.
+static void send_gather_receipt(const struct barrier *barrier, uint64_t release_version) {
+  struct request request = {.call = barrier->call};
+  while (start_attempt(&request)) {
+    if (request.connection->revision < REVISION_INTEGRITY) continue;
+    struct buffer *frame = begin_one_way_frame(&request, TYPE_GATHER_RECEIPT, GATHER_RECEIPT_ID);
+    append_bytes(frame, barrier->name);
+    append_uint(frame, release_version);
+    append_uint(frame, barrier->rank);
+    send_frame(&request);
+    request.status = ROOTCAST_OK;
+  }
+}
+
+static rootcast_status list_gathered_values(const struct barrier *barrier, rootcast_bytes prefix, uint64_t version,
+                                            struct items *items) {
+  RETURN_IF_ERROR(list_items(barrier->call, (struct freshness){MODE_EXACT, version, 0}, prefix, 0, &(struct cursor){0}, items));
+  RETURN_IF_ERROR(check_gathered_keys(barrier, items));
+  return fetch_chunked_values(barrier->call, items);
+}
+
 // Leaves result without entries if the store lost a value of the round. The name of barrier is followed by a separator.
 static rootcast_status read_gathered_values(struct barrier *barrier, rootcast_bytes value, rootcast_token token,
                                             rootcast_result *result) {
@@ -341,11 +395,19 @@ static rootcast_status read_gathered_values(struct barrier *barrier, rootcast_by
   struct freshness freshness = {MODE_EXACT, token.version, 0};
   struct items items = {0};
   rootcast_bytes prefix = {barrier->name.data, barrier->name.size + 1};
-  rootcast_status status = list_items(call, freshness, prefix, 0, &(struct cursor){0}, &items);
-  if (status == ROOTCAST_OK) status = check_gathered_keys(barrier, &items);
-  if (status == ROOTCAST_OK) status = fetch_chunked_values(call, &items);
+  rootcast_status status = list_gathered_values(barrier, prefix, token.version, &items);
+  while (status == ROOTCAST_SNAPSHOT_EXPIRED) {
+    free_items(&items);
+    items = (struct items){0};
+    status = recall_gathered_values(barrier, token.version, &freshness.version);
+    if (status != ROOTCAST_OK || freshness.version == 0) break;
+    char recall_prefix[MAX_KEY_BYTES];
+    memcpy(recall_prefix, prefix.data, prefix.size);
+    memcpy(recall_prefix + barrier->name.size - strlen(RECALL_SUFFIX), RECALL_SUFFIX, sizeof RECALL_SUFFIX - 1);
+    status = list_gathered_values(barrier, (rootcast_bytes){recall_prefix, prefix.size}, freshness.version, &items);
+  }
   if (status == ROOTCAST_OK) status = check_own_value(barrier, &items, value);
-  if (status == ROOTCAST_SNAPSHOT_EXPIRED) extend_error("; the allgather completed too long ago for its values to be read");
+  if (status == ROOTCAST_OK && items.count > 0) send_gather_receipt(barrier, token.version);
   // The rank has counted, so the next call must read this round's values instead of joining the next round.
   if (rootcast_is_retryable(status) || status == ROOTCAST_CANCELED)
     keep_round(barrier, barrier->has_fence_reply ? barrier->fence_position : barrier->position, false);

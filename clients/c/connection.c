@@ -114,6 +114,11 @@ struct buffer *begin_frame(struct request *request, message_type type, message_t
   return begin_pipelined_frame(request, type, reply_type, 0);
 }
 
+struct buffer *begin_one_way_frame(struct request *request, message_type type, uint64_t id) {
+  request->connection->output.size = 0;
+  return begin_header(request, type, id, TYPE_ERROR);
+}
+
 bool send_frame(struct request *request) {
   struct connection *connection = request->connection;
   struct buffer *output = &connection->output;
@@ -229,13 +234,12 @@ static bool exchange_hello(struct request *request) {
   connection->log_index_time = read_clock();
   take_uint(reply);  // QuorumAge
   take_bytes(reply); // Leader
-  uint64_t revision = take_uint(reply);
-  connection->supports_ranges = revision > OLDEST_REVISION;
+  connection->revision = take_uint(reply);
   if (reply->rest.size > 0) {
     take_raw(reply, 3); // an empty Succession
     connection->merger_id = take_uint(reply);
   }
-  if (revision < OLDEST_REVISION) {
+  if (connection->revision < OLDEST_REVISION) {
     fail_attempt(request, ROOTCAST_INVALID_ARGUMENT,
                  "the broker runs a release before 0.8.0: stop every member and broker, "
                  "install release 0.9.0 or later on all of them, and start them again");

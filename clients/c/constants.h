@@ -18,6 +18,7 @@
 #define OCCASIONAL_INTERVAL INT64_C(1000000000)
 #define REPORTS_SIZE_FLAG 32
 #define GATHER_SUFFIX "/.rootcast-allgather"
+#define RECALL_SUFFIX "/.rootcast-retention"
 #define GATHER_KEY_SUFFIX_BYTES 17
 #define NAME_SIZE_BITS 16
 #define WORD_BYTES 8
@@ -35,6 +36,9 @@
 #define PART_FLAG UINT64_C(9223372036854775808)
 #define MAX_FENCE_TIMEOUT INT64_C(15000000000)
 #define TICKET_BITS 40
+#define REVISION_CAPACITY 6
+#define REVISION_INTEGRITY 7
+#define GATHER_RECEIPT_ID 1
 
 // internal/model/tree/valuehash
 #define CHUNK_BYTES 32760
@@ -126,6 +130,9 @@ typedef enum {
   TYPE_ROSTER = 60,
   TYPE_TIMELINES = 61,
   TYPE_EVIDENCE = 62,
+  TYPE_GATHER_RECEIPT = 70,
+  TYPE_GATHER_RECALL = 71,
+  TYPE_GATHER_RECALL_REPLY = 72,
 } message_type;
 
 // internal/model/wire.Mode
@@ -152,6 +159,13 @@ typedef enum {
   BARRIER_SIZE_MISMATCH = 5,
   BARRIER_CHALLENGED = 6,
 } barrier_outcome;
+
+// internal/model/wire.GatherOutcome
+typedef enum {
+  GATHER_UNKNOWN = 0,
+  GATHER_VOID = 1,
+  GATHER_COMPLETE = 2,
+} gather_outcome;
 
 // internal/model/kv.Code
 _Static_assert(ROOTCAST_OK == 0, "rootcast.h differs from kv.CodeOK");

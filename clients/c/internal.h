@@ -102,7 +102,7 @@ struct connection {
   // store is zero if the broker has no root. The others are the highest that it has reported.
   uint64_t store, version, log_index;
   int64_t log_index_time; // of its report
-  bool supports_ranges;   // whether the broker takes the trailer of a wire.List
+  uint64_t revision;      // wire.Welcome.Revision
   uint64_t merger_id;     // zero if the broker takes no wire.Fence
   struct buffer output, input;
   size_t input_offset; // of the first frame that was not returned
@@ -237,6 +237,8 @@ bool dial_endpoint(struct request *request, struct endpoint *endpoint);
 struct buffer *begin_frame(struct request *request, message_type type, message_type reply_type);
 // begin_frame for an attempt that sends several frames together, and then calls await_reply for each. Replies have any order.
 struct buffer *begin_pipelined_frame(struct request *request, message_type type, message_type reply_type, size_t frame_index);
+// begin_frame for a message that has no Timeout and no reply.
+struct buffer *begin_one_way_frame(struct request *request, message_type type, uint64_t id);
 bool send_frame(struct request *request);
 // Returns true once request->status is the attempt's result, or false at the time until.
 bool await_reply(struct request *request, int64_t until);

@@ -35,7 +35,7 @@ static bool exchange_list(struct request *request, struct freshness freshness, r
                           unsigned flags, bool is_count) {
   unsigned wire_flags = (flags & ROOTCAST_REVERSE ? WIRE_REVERSE : 0) | (is_count ? WIRE_COUNT : 0);
   bool has_trailer = range.end.size > 0 || wire_flags != 0;
-  if (has_trailer && !request->connection->supports_ranges) {
+  if (has_trailer && request->connection->revision < REVISION_CAPACITY) {
     request->status =
         set_error(ROOTCAST_INVALID_ARGUMENT, "a count, a reverse listing and an end key need a broker of release 0.9.0 or later: "
                                              "upgrade the broker to which this client connects");

@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -88,4 +89,32 @@ func TestFenceThatTimesOutAtItsBrokerIsNotApplied(t *testing.T) {
 		_ = c.expectError(sentID, kv.CodeOutcomeUnknown)
 		w.requireWrites(map[string]bool{"first": true, "late": false})
 	}
+}
+
+func TestReceiptsOfAllgathersShareACommit(t *testing.T) {
+	w := startFenceWorld(t)
+	c := w.connect("leaf")
+	for _, receipt := range []wire.GatherReceipt{{Name: "a", Version: 4}, {Name: "b", Version: 5}, {Name: "a", Version: 7, Rank: 1}, {Name: "a", Version: 4, Rank: 2}, {Name: "a", Version: 7, Rank: 3}} {
+		c.send(&receipt)
+	}
+	w.Run(2 * time.Second)
+	var body wire.CommitBody
+	if w.member.commitCount != 1 || new(wire.Codec).Parse([]byte(w.member.commitBodies[0]), &body) != nil {
+		t.Fatalf("the member got the commits %q, expected one", w.member.commitBodies)
+	}
+	expected := []kv.Operation{
+		wire.NewGatherOperation("a", &wire.GatherCommand{Version: 7, Ranks: []uint32{1, 3}}), wire.NewGatherOperation("b", &wire.GatherCommand{Version: 5, Ranks: []uint32{0}}),
+	}
+	if !reflect.DeepEqual(body.Txn.Operations, expected) {
+		t.Errorf("the commit has the operations %+v, expected %+v", body.Txn.Operations, expected)
+	}
+}
+
+func TestRecallWithAnUnknownOutcomeIsRetryable(t *testing.T) {
+	w := startFenceWorld(t)
+	c := w.connect("leaf")
+	id := c.send(&wire.GatherRecall{Timeout: testTimeout, Name: "a", Version: 4, ExpiredVersion: 4})
+	w.Run(100 * time.Millisecond)
+	w.answerCommit(w.member, nil, kv.ErrOutcomeUnknown)
+	_ = c.expectError(id, kv.CodeUnavailable)
 }

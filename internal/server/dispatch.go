@@ -64,7 +64,7 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 	case messageType == wire.TypeGrantUsers:
 		return s.announcer.handleGrantUsers(c, &s.codec, body)
 	case c.isClosed: // by closeRevokedConnection
-		if messageType != wire.TypeWithdraw {
+		if messageType != wire.TypeWithdraw && messageType != wire.TypeGatherReceipt {
 			c.send(id, wire.NewError(s.access.describeGrantChange(c.account)))
 		}
 		return nil
@@ -129,6 +129,10 @@ func (s *Server) dispatchStoreRequest(c *connection, messageType wire.Type, id u
 	case wire.TypeFence:
 		s.Background.CountSmallRequest()
 		return startRequest(s, c, id, body, s.fences.serveFence)
+	case wire.TypeGatherReceipt:
+		return s.fences.handleGatherReceipt(c, body)
+	case wire.TypeGatherRecall:
+		return startRequest(s, c, id, body, s.fences.serveGatherRecall)
 	case wire.TypeArrivalSets:
 		if !c.isBroker() {
 			return wire.ErrMalformed
@@ -212,6 +216,8 @@ func (s *Server) serveRestricted(r *Request, message wire.Request, serve func())
 		s.access.authorize(r, func(access kv.Access) error { return access.CheckWrite(message.Name) }, func() {
 			s.confirmer.resolveFreshness(r, wire.Freshness{Mode: wire.ModeLatest}, serve)
 		})
+	case *wire.GatherRecall:
+		s.access.authorize(r, func(access kv.Access) error { return access.CheckWrite(message.Name) }, serve)
 	case *wire.Renew:
 		s.access.authorize(r, kv.Access.CheckAnyWrite, serve)
 	case *wire.Commit:

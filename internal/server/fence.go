@@ -39,6 +39,7 @@ type fenceGroup struct {
 }
 
 // fenceTable merges the writes of fences, and passes their ranks to the arrivalSetTable. See wire.Fence.
+// It also sends the commits of gather.go.
 type fenceTable struct {
 	requests    *requestTable
 	commits     *committer
@@ -50,6 +51,7 @@ type fenceTable struct {
 	groups      map[fenceKey]*fenceGroup
 	scheduled   []*fenceGroup
 	throttle    throttle
+	receipts    receiptBatch
 	codec       wire.Codec
 	joinedParts []byte // scratch space
 }
@@ -59,6 +61,7 @@ func newFenceTable(requests *requestTable, commits *committer, arrivalSets *arri
 		requests: requests, commits: commits, arrivalSets: arrivalSets, mergerID: arrivalSets.baseID | 1,
 		origin: &connection{share: &share{}}, groups: map[fenceKey]*fenceGroup{},
 	}
+	t.receipts.timer = requests.loop.NewTimer(t.sendReceipts)
 	t.throttle.init(requests.loop, 0, func() {
 		scheduled := t.scheduled
 		t.scheduled = nil
@@ -78,6 +81,7 @@ func (t *fenceTable) reset() {
 		}
 		group.unsent, group.unsentBytes = nil, 0
 	}
+	t.receipts.byName, t.receipts.byteCount = nil, 0
 	for len(t.origin.requests) > 0 {
 		t.origin.requests[0].Fail(ErrWithdrawn)
 	}

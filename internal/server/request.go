@@ -228,7 +228,7 @@ func (r *Request) describeTimeout() error {
 	switch r.messageType {
 	case wire.TypeCommit, wire.TypeFence:
 		return kv.Errorf(kv.CodeOutcomeUnknown, "the commit was forwarded, and its outcome did not arrive in time")
-	case wire.TypeArrive, wire.TypeRenew, wire.TypeReadIndex, wire.TypeStatus:
+	case wire.TypeArrive, wire.TypeRenew, wire.TypeReadIndex, wire.TypeStatus, wire.TypeGatherRecall:
 		return kv.Errorf(kv.CodeUnavailable, "the commit group did not answer in time")
 	default:
 		return r.describeReadTimeout()

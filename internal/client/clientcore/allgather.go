@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -54,26 +56,61 @@ func (s *Session) runGatherRound(ctx context.Context, name string, rank, size in
 	} else if err != nil {
 		return nil, err
 	}
-	values, ownCaller, err := s.readGatheredValues(ctx, name, rank, size, token)
+	values, ownCaller, err := s.fetchGatheredValues(ctx, name, rank, size, token)
 	// A resumed call has its ticket, and may have passed another value before.
 	if values != nil && ownCaller != wire.NewCaller(uint32(rank), barrier.round.ticket) && !bytes.Equal(values[rank], value) {
 		return nil, newBarrierError(name, fmt.Sprintf("completed with the value of another call of rank %d", rank), new(wire.Missing))
 	}
-	if kv.IsRetryable(err) {
+	switch {
+	case values != nil:
+		s.sendGatherReceipt(ctx, name, rank, token)
+	case kv.IsRetryable(err):
 		// The rank has counted, so the next call must read this round's values instead of joining the next round.
 		barrier.resumeRound(barrier.round)
-	} else if err == nil && values == nil {
+	case err == nil:
 		// The repetition keeps the ticket, so that a process that restores the state from before this round finds it too.
 		barrier.resumeRound(joinedRound{position: token.Version, ticket: barrier.round.ticket, isSince: true})
 	}
 	return values, err
 }
 
-// readGatheredValues also returns the caller whose value is that of rank.
-func (s *Session) readGatheredValues(ctx context.Context, barrier string, rank, size int, token kv.Token) (values [][]byte, ownCaller wire.Caller, err error) {
+func (s *Session) sendGatherReceipt(ctx context.Context, barrier string, rank int, released kv.Token) {
+	connection, err := s.Client.Connect(ctx, int(s.Client.PreferredIndex.Load()))
+	if err == nil && connection.Store == released.Store && connection.Revision >= wire.RevisionIntegrity {
+		connection.sendOneWay(wire.GatherReceiptID, &wire.GatherReceipt{Name: barrier, Version: released.Version, Rank: uint32(rank)})
+	}
+}
+
+// fetchGatheredValues is readGatheredValues for the round that was released at a token, whose snapshot may have expired.
+func (s *Session) fetchGatheredValues(ctx context.Context, barrier string, rank, size int, released kv.Token) ([][]byte, wire.Caller, error) {
+	for prefix, snapshot := barrier+"/", released; ; {
+		values, ownCaller, err := s.readGatheredValues(ctx, prefix, rank, size, snapshot)
+		if !errors.Is(err, kv.ErrSnapshotExpired) {
+			return values, ownCaller, err
+		}
+		var reply wire.GatherRecallReply
+		switch err := s.runAttempts(ctx, func(connection *Connection, timeout time.Duration) error {
+			if connection.Revision < wire.RevisionIntegrity {
+				return nil
+			}
+			return connection.RoundTrip(ctx, &wire.GatherRecall{Timeout: timeout, Name: barrier, Version: released.Version, ExpiredVersion: snapshot.Version}, &reply)
+		}); {
+		case err != nil, reply.Outcome == wire.GatherVoid:
+			return nil, 0, err
+		case reply.Outcome != wire.GatherComplete:
+			return nil, 0, newBarrierError(barrier, "has no record any more of whether the round had all its values", new(wire.Missing))
+		case reply.Version <= snapshot.Version:
+			return nil, 0, kv.Errorf(kv.CodeSnapshotExpired, "the allgather completed at version %d, and the store no longer has its values", released.Version)
+		}
+		prefix, snapshot.Version = kv.FormatRecallPrefix(barrier), reply.Version
+	}
+}
+
+// readGatheredValues lists the values below prefix. It also returns the caller whose value is that of rank.
+func (s *Session) readGatheredValues(ctx context.Context, prefix string, rank, size int, token kv.Token) (values [][]byte, ownCaller wire.Caller, err error) {
 	var unexpectedKey string
-	_, err = s.ListPrefix(ctx, NewExactRequirement(token), barrier+"/", ReadOptions{}, func(entry kv.Entry, _ error) bool {
-		_, caller, isValid := kv.ParseGatherKey(entry.Key)
+	_, err = s.ListPrefix(ctx, NewExactRequirement(token), prefix, ReadOptions{}, func(entry kv.Entry, _ error) bool {
+		caller, isValid := kv.ParseGatherCaller(strings.TrimPrefix(entry.Key, prefix))
 		if !isValid || len(values) == size || int(wire.Caller(caller).Rank()) != len(values) {
 			unexpectedKey = entry.Key
 			return false
@@ -88,13 +125,11 @@ func (s *Session) readGatheredValues(ctx context.Context, barrier string, rank, 
 		return true
 	})
 	switch {
-	case errors.Is(err, kv.ErrSnapshotExpired):
-		return nil, 0, fmt.Errorf("the allgather completed too long ago for its values to be read: %w", err)
 	case err != nil:
 		return nil, 0, err
 	case unexpectedKey != "" || values != nil && len(values) != size:
 		return nil, 0, kv.Errorf(kv.CodeInvalidArgument, "prefix %.128q is reserved for allgather, and was modified: after %d of %d values it has key %.160q",
-			barrier+"/", len(values), size, unexpectedKey)
+			prefix, len(values), size, unexpectedKey)
 	}
 	return values, ownCaller, nil
 }

@@ -30,6 +30,12 @@ type LogIndexRefresher interface {
 	RefreshLogIndex(ctx context.Context) error
 }
 
+// OneWaySender is a Transport that can send a message without a reply.
+type OneWaySender interface {
+	// SendOneWay queues message ahead of every later request, and does not block.
+	SendOneWay(id uint64, message wire.Message)
+}
+
 // Connection is the state of a connection to a broker, which serves the one store named in its wire.Welcome.
 type Connection struct {
 	Transport
@@ -63,6 +69,12 @@ func (c *Connection) CopyLogIndex(source *Connection) {
 func (c *Connection) HasRecentLogIndex(now time.Time) bool {
 	age := now.Unix() - c.logIndexTime.Load()
 	return age >= 0 && age <= int64(maxLogIndexTime/time.Second)
+}
+
+func (c *Connection) sendOneWay(id uint64, message wire.Message) {
+	if sender, canSend := c.Transport.(OneWaySender); canSend {
+		sender.SendOneWay(id, message)
+	}
 }
 
 // Init sets the connection's state from the handshake with the endpoint at path.

@@ -16,12 +16,6 @@ const (
 	transferPinDelay = time.Second
 )
 
-// Unpinner is a Transport that can release a pin.
-type Unpinner interface {
-	// SendUnpin queues a wire.Unpin ahead of every later request, and does not block.
-	SendUnpin(version uint64)
-}
-
 // pinTable counts a client's readers of each snapshot. It is safe for concurrent use, and its zero value is empty.
 type pinTable struct {
 	mutex sync.Mutex
@@ -58,8 +52,8 @@ func (t *pinTable) removeReader(token kv.Token) {
 	}
 	delete(t.pins, token)
 	for _, connection := range pin.connections {
-		if unpinner, canUnpin := connection.Transport.(Unpinner); canUnpin && connection.Revision >= wire.RevisionCapacity {
-			unpinner.SendUnpin(token.Version)
+		if connection.Revision >= wire.RevisionCapacity {
+			connection.sendOneWay(wire.UnpinID, &wire.Unpin{Version: token.Version})
 		}
 	}
 }

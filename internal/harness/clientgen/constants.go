@@ -12,9 +12,9 @@ import (
 // scalarGroups lists the constants that the C client uses, apart from enumerations. Their macros have the same names.
 var scalarGroups = []struct{ packagePath, names string }{
 	{kvPackage, `MaxKeyBytes MaxInlineBytes MaxValueBytes MaxCommitBytes MaxCommitOperations MaxReadKeys MaxBarrierSize MaxTTL
-		MaxOccasionalCommits occasionalInterval ReportsSizeFlag gatherSuffix gatherKeySuffixBytes nameSizeBits wordBytes`},
+		MaxOccasionalCommits occasionalInterval ReportsSizeFlag gatherSuffix recallSuffix gatherKeySuffixBytes nameSizeBits wordBytes`},
 	{wirePackage, `ProtocolVersion OldestRevision Revision LengthBytes MaxBoundBytes ValuePageBytes ManifestOffset lifetimeFlag
-		MaxPartBytes partFlag MaxFenceTimeout ticketBits`},
+		MaxPartBytes partFlag MaxFenceTimeout ticketBits RevisionCapacity RevisionIntegrity GatherReceiptID`},
 	{valueHashPackage, "ChunkBytes ManifestHeaderBytes"},
 	{eventPackage, "MaxFrameBytes"},
 	{retryPackage, "minBackoff maxBackoff FirstAttemptTimeout maxAttemptTimeout MaxReplyMargin MaxIndexAge"},
@@ -35,6 +35,7 @@ var privateEnumerations = []struct {
 	{enumeration{wirePackage, "Mode", "Mode"}, "freshness_mode"},
 	{enumeration{wirePackage, "ResumptionKind", "Resume"}, "resumption_kind"},
 	{enumeration{wirePackage, "BarrierOutcome", "Barrier"}, "barrier_outcome"},
+	{enumeration{wirePackage, "GatherOutcome", "Gather"}, "gather_outcome"},
 }
 
 // publicEnumerations are documented in rootcast.h, where ROOTCAST_ replaces the prefix. constants.h asserts their values.

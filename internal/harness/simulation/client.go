@@ -246,10 +246,10 @@ func (n *connection) exchangeFrames(request wire.Request, reply wire.Message) er
 	return n.ParseReply(&c.codec, messageType, body, reply)
 }
 
-// SendUnpin implements clientcore.Unpinner.
-func (n *connection) SendUnpin(version uint64) {
+// SendOneWay implements clientcore.OneWaySender.
+func (n *connection) SendOneWay(id uint64, message wire.Message) {
 	if !n.isClosed {
-		n.conn.Send(n.client.codec.AppendFrame(nil, wire.UnpinID, &wire.Unpin{Version: version}))
+		n.conn.Send(n.client.codec.AppendFrame(nil, id, message))
 	}
 }
 

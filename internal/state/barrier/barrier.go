@@ -107,18 +107,19 @@ func checkArrival(context replicated.Context, arrival *wire.ArrivalSets, target 
 	return wire.ArriveReply{}, false
 }
 
-// Release ends the round of a complete Result at context.Version.
-func (t *Table) Release(context replicated.Context, complete *Round) Event {
-	return t.endRound(context, *complete, wire.BarrierReleased)
+// Release ends the round of a complete Result at context.Version. Each rank has then left the previous round.
+func (t *Table) Release(context replicated.Context, complete *Round, gatherOutcome wire.GatherOutcome) Event {
+	t.dropRetainedRound(complete.name)
+	return t.endRound(context, *complete, outcome{kind: wire.BarrierReleased, gatherOutcome: gatherOutcome})
 }
 
 // endRound closes a round at the current version. A timeout is not recorded,
 // so that callers with time left can arrive again with the same wire.Arrive.Round.
-func (t *Table) endRound(context replicated.Context, open Round, kind wire.BarrierOutcome) Event {
+func (t *Table) endRound(context replicated.Context, open Round, ended outcome) Event {
 	t.removeRound(open.name)
-	ended := outcome{roundIdentity: open.roundIdentity, kind: kind, version: context.Version}
+	ended.roundIdentity, ended.version = open.roundIdentity, context.Version
 	reply := ended.buildReply()
-	if kind == wire.BarrierTimedOut {
+	if ended.kind == wire.BarrierTimedOut {
 		reply.Missing = open.listMissing()
 	} else {
 		t.recordOutcome(ended)
@@ -142,7 +143,7 @@ func (t *Table) ExpireRounds(context replicated.Context, events []Event, onAband
 		if open.hasArrivalSets() && open.expireArrivalSets(context.LogTime) {
 			t.storeRound(open)
 		} else {
-			events = append(events, t.endRound(context, open, wire.BarrierTimedOut))
+			events = append(events, t.endRound(context, open, outcome{kind: wire.BarrierTimedOut}))
 		}
 		if hadRanks && open.arrivedCount == 0 {
 			onAbandoned(open.name)
@@ -159,14 +160,18 @@ func (t *Table) FindNextDeadline(now time.Duration) (deadline time.Duration, isF
 	return key.deadline, isFound
 }
 
-// AbortRounds ends the rounds within prefix, and appends their ends to events. A grant of prefix does not cover
+// AbortRounds ends the rounds within prefix, drops the retained ones, and appends their ends to events. A grant of prefix does not cover
 // the name without its last "/", so a nonzero user ends only the rounds at which it may arrive.
 func (t *Table) AbortRounds(context replicated.Context, prefix string, user uint32, events []Event) []Event {
+	mayAbort := func(name string) bool {
+		return user == 0 || context.Level.AbortsUngrantedRounds() || context.Policy.GetAccess(user).CheckWrite(name) == nil
+	}
 	for _, open := range t.listRoundsWithin(prefix) {
-		if user == 0 || context.Level.AbortsUngrantedRounds() || context.Policy.GetAccess(user).CheckWrite(open.name) == nil {
-			events = append(events, t.endRound(context, open, wire.BarrierDeleted))
+		if mayAbort(open.name) {
+			events = append(events, t.endRound(context, open, outcome{kind: wire.BarrierDeleted}))
 		}
 	}
+	t.dropRetainedRounds(prefix, mayAbort)
 	return events
 }
 

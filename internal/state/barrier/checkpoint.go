@@ -39,7 +39,7 @@ func (k *callerChunk) Code(c *wire.Codec) {
 	wire.Slice(c, (*[]wire.Caller)(k), MaxChunkCallers, wire.Uint)
 }
 
-// ExportRecords emits the outcomes, their callers and the open rounds.
+// ExportRecords emits the outcomes, their callers, the open rounds and the retained ones.
 func (s *State) ExportRecords(level replicated.Level, emitRecord replicated.EmitFunc) {
 	emitChunks := func(callers []wire.Caller) (rest []wire.Caller) {
 		for ; level >= replicated.LevelAccounting && len(callers) > MaxChunkCallers; callers = callers[MaxChunkCallers:] {
@@ -64,6 +64,7 @@ func (s *State) ExportRecords(level replicated.Level, emitRecord replicated.Emit
 			emitRecord(replicated.RecordArrivalSet, &arrivalSetRecord{open.roundIdentity, stored, open.owner})
 		}
 	}
+	s.exportRetainedRounds(emitRecord)
 }
 
 // ImportRecord adds the next record of ExportRecords.
@@ -75,6 +76,8 @@ func (t *Table) ImportRecord(codec *wire.Codec, kind byte, body []byte) (err err
 		var decoded callerChunk
 		err = codec.Parse(body, &decoded)
 		t.leadingCallers = slices.Concat(leadingCallers, decoded)
+	case replicated.RecordRetainedRound:
+		err = t.importRetainedRound(codec, body)
 	case replicated.RecordOutcome:
 		var decoded outcome
 		if err = codec.Parse(body, &decoded); err == nil {

@@ -34,7 +34,7 @@ func (d *driver) sendArrivalSet(size uint32, sent wire.ArrivalSet) {
 	}
 	if result.IsComplete {
 		d.context.Version++
-		d.Release(d.context, &result.Round)
+		d.Release(d.context, &result.Round, wire.GatherUnknown)
 	}
 }
 

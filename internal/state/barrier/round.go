@@ -115,6 +115,8 @@ type outcome struct {
 	kind     wire.BarrierOutcome
 	version  uint64
 	sequence uint64
+	// gatherOutcome is set for the release of an allgather, from LevelIntegrity on.
+	gatherOutcome wire.GatherOutcome
 }
 
 // Code implements wire.Layout. The sequence number follows from the order of outcomes.
@@ -122,10 +124,11 @@ func (o *outcome) Code(c *wire.Codec) {
 	o.roundIdentity.Code(c)
 	wire.Uint(c, &o.kind)
 	c.Uint64(&o.version)
+	c.OptionalUint32((*uint32)(&o.gatherOutcome))
 }
 
 func (o *outcome) computeChecksum() uint64 {
-	return replicated.HashNumbers(o.roundIdentity.computeChecksum(), uint64(o.kind), o.version, o.sequence)
+	return replicated.HashNumbers(o.roundIdentity.computeChecksum(), uint64(o.gatherOutcome)<<32|uint64(o.kind), o.version, o.sequence)
 }
 
 func (o *outcome) measureBytes() uint64 { return uint64(OverheadBytes + len(o.name)) }

@@ -40,12 +40,13 @@ type State struct {
 	queue             []*outcome
 	callers           *btreemap.BTreeMap[uint64, callerRecord] // by sequence number
 	callerIndex       callerIndex
+	retained          *btreemap.BTreeMap[string, RetainedRound]
 	horizon, sequence uint64
 	// confirmationDeadline is the log time at which the last StartConfirmationPeriod ends.
 	confirmationDeadline time.Duration
 	// omittedTime is the sum of the interruptions that log time has not counted, from LevelProvenance on.
 	omittedTime time.Duration
-	// checksum is the sum of the checksums of the rounds, the outcomes and the caller records.
+	// checksum is the sum of the checksums of the rounds, the outcomes, the caller records and the retained rounds.
 	checksum uint64
 }
 
@@ -106,6 +107,7 @@ type Table struct {
 	generation uint64
 	// leadingCallers holds the imported callerChunk records that the next record completes.
 	leadingCallers []wire.Caller
+	retainedIndex  retainedIndex
 }
 
 // NewTable returns an empty table.
@@ -115,11 +117,13 @@ func NewTable(limits Limits) Table {
 			rounds:   btreemap.New[string, Round](replicated.BTreeDegree, strings.Compare),
 			outcomes: btreemap.New[outcomeKey, *outcome](replicated.BTreeDegree, compareOutcomeKeys),
 			callers:  btreemap.New[uint64, callerRecord](replicated.BTreeDegree, cmp.Compare[uint64]),
+			retained: btreemap.New[string, RetainedRound](replicated.BTreeDegree, strings.Compare),
 		},
-		limits:      limits,
-		usages:      map[uint64]roundUsage{},
-		deadlines:   btreemap.New[deadlineKey, struct{}](replicated.BTreeDegree, compareDeadlineKeys),
-		emptyRounds: btreemap.New[deadlineKey, struct{}](replicated.BTreeDegree, compareDeadlineKeys),
+		retainedIndex: newRetainedIndex(),
+		limits:        limits,
+		usages:        map[uint64]roundUsage{},
+		deadlines:     btreemap.New[deadlineKey, struct{}](replicated.BTreeDegree, compareDeadlineKeys),
+		emptyRounds:   btreemap.New[deadlineKey, struct{}](replicated.BTreeDegree, compareDeadlineKeys),
 	}
 }
 
@@ -127,7 +131,7 @@ func NewTable(limits Limits) Table {
 func (t *Table) CaptureState() State {
 	t.generation++
 	state := t.State
-	state.rounds, state.outcomes, state.callers = t.rounds.Clone(), t.outcomes.Clone(), t.callers.Clone()
+	state.rounds, state.outcomes, state.callers, state.retained = t.rounds.Clone(), t.outcomes.Clone(), t.callers.Clone(), t.retained.Clone()
 	return state
 }
 

@@ -30,6 +30,9 @@ const (
 	RecordTimelines byte = 40
 )
 
+// RecordRetainedRound is the kind of the record of an allgather's retained values.
+const RecordRetainedRound byte = 20
+
 // EmitFunc adds a record of kind to a checkpoint.
 type EmitFunc func(kind byte, value wire.Layout)
 

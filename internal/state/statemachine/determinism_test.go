@@ -44,7 +44,12 @@ func (g arbitraryGenerator) drawArbitraryCommand(tag uint64) []byte {
 		body := g.drawMergedCommit(user, g.drawPart)
 		body[g.IntN(len(body))] ^= 1 << g.IntN(8)
 		return AppendCommit(nil, tag, body)
-	case 4:
+	case 5, 6:
+		name := drawElement(g.logGenerator, replayBarriers[2:]...)
+		command := wire.GatherCommand{Version: g.machine.barriers.FindLastEndVersion(name), Ranks: []uint32{g.Uint32N(3)}}
+		command.ExpiredVersion = drawElement(g.logGenerator, 0, command.Version, g.machine.version)
+		return AppendCommit(nil, tag, g.encodeBody(wire.CommitID{Sequence: tag}, kv.Txn{Operations: []kv.Operation{wire.NewGatherOperation(name, &command)}}, user))
+	case 7:
 		return AppendIdentifiedChanges(nil, tag, IdentifiedChanges{ID: g.drawID().Client, RecentIndex: g.drawRecentIndex(), Changes: wire.PolicyChanges{{
 			Kind: drawElement(g.logGenerator, kv.ChangeStartJob, kv.ChangeStartJob, kv.ChangeEndJob), User: 1, Prefix: []byte(drawElement(g.logGenerator, replayPrefixes...)),
 		}}})

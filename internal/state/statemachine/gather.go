@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -18,59 +19,81 @@ const abandonedValueTTL = 500 * time.Millisecond
 
 // releaseRound completes open at a version of its own. If it is an allgather, only that version has exactly its callers' values.
 func (m *Machine) releaseRound(name string, open *barrier.Round) wire.ArriveReply {
-	hasValues := m.isGatherBarrier(name) && m.selectGatheredValues(name, open)
+	var keys []string
+	var outcome wire.GatherOutcome
+	if m.isGatherBarrier(name) {
+		if keys = m.selectGatheredValues(name, open); m.level >= LevelIntegrity {
+			if outcome = wire.GatherVoid; keys != nil {
+				outcome = wire.GatherComplete
+			}
+		}
+	}
 	m.version++
-	event := m.barriers.Release(m.getContext(), open)
+	event := m.barriers.Release(m.getContext(), open, outcome)
 	m.pending.Barriers = append(m.pending.Barriers, event)
-	if hasValues {
+	if outcome == wire.GatherComplete {
+		m.retainValues(open, keys)
+	}
+	if keys != nil {
 		m.pending.hasGatheredValues = true
-		m.deleteGatheredValues(name)
+		m.deletePrefix(name + "/")
 	}
 	return event.Reply
 }
 
-// selectGatheredValues keeps one value for each rank, and reports true. If a rank has none, it keeps no value.
+// listGatheredKeys returns the keys below the barrier name in order, up to a count at which no round of size has values.
+// Below LevelIntegrity it omits the keys without a TTL, such as copies of values.
+func (m *Machine) listGatheredKeys(name string, size int) (keys []string) {
+	prefix := name + "/"
+	if m.level < LevelIntegrity {
+		return slices.Collect(m.leases.ScanKeys(prefix))
+	}
+	m.keys.GetEditor().Scan(prefix, string(kv.PrefixEnd([]byte(prefix))), func(key string, _ kv.Item) bool {
+		keys = append(keys, strings.Clone(key))
+		return len(keys) <= size+kv.MaxCommitOperations
+	})
+	return keys
+}
+
+// selectGatheredValues keeps one value for each rank, and returns their keys. If a rank has none, it keeps no value.
 // Of the callers that count, it selects the one that wrote last, since an earlier one may have died with its broker.
-func (m *Machine) selectGatheredValues(name string, open *barrier.Round) (hasValues bool) {
+func (m *Machine) selectGatheredValues(name string, open *barrier.Round) (keptKeys []string) {
 	var callers []wire.Caller
 	var otherKeys []string
-	var keptKey string // of the rank before nextRank
-	nextRank := uint32(0)
-	// The values all have a TTL, so listing them takes no access to the tree.
-	for key := range m.leases.ScanKeys(name + "/") {
+	for _, key := range m.listGatheredKeys(name, int(open.GetSize())) {
 		if callers == nil {
 			callers = open.ListCallers()
 		}
 		_, caller, isValid := kv.ParseGatherKey(key)
 		_, isCounted := slices.BinarySearch(callers, wire.Caller(caller))
-		switch rank := wire.Caller(caller).Rank(); {
-		case isValid && isCounted && rank == nextRank:
-			keptKey, nextRank = key, nextRank+1
-		case isValid && isCounted && rank+1 == nextRank && len(otherKeys) < kv.MaxCommitOperations &&
-			m.keys.GetEditor().Item(key).Version > m.keys.GetEditor().Item(keptKey).Version:
-			keptKey, otherKeys = key, append(otherKeys, keptKey)
+		switch rank := int(wire.Caller(caller).Rank()); {
+		case isValid && isCounted && rank == len(keptKeys):
+			keptKeys = append(keptKeys, key)
+		case isValid && isCounted && rank+1 == len(keptKeys) && len(otherKeys) < kv.MaxCommitOperations &&
+			m.keys.GetEditor().Item(key).Version > m.keys.GetEditor().Item(keptKeys[rank]).Version:
+			keptKeys[rank], otherKeys = key, append(otherKeys, keptKeys[rank])
 		default:
 			otherKeys = append(otherKeys, key)
 		}
 	}
-	switch isComplete := nextRank == open.GetSize(); {
+	switch isComplete := len(keptKeys) == int(open.GetSize()); {
 	case isComplete && len(otherKeys) == 0:
-		return true
+		return keptKeys
 	case isComplete && len(otherKeys) <= kv.MaxCommitOperations:
 		for _, key := range otherKeys {
 			m.leases.DetachKey(key)
 		}
 		m.commitDeletions(otherKeys)
-		return true
-	case nextRank > 0 || len(otherKeys) > 0:
-		m.deleteGatheredValues(name)
+		return keptKeys
+	case len(keptKeys) > 0 || len(otherKeys) > 0:
+		m.deletePrefix(name + "/")
 	}
-	return false
+	return nil
 }
 
-func (m *Machine) deleteGatheredValues(name string) {
-	m.leases.DetachPrefix(name + "/")
-	m.commitOwnOperations([]kv.Operation{{Kind: kv.OperationDeleteRawPrefix, Key: name + "/"}})
+func (m *Machine) deletePrefix(prefix string) {
+	m.leases.DetachPrefix(prefix)
+	m.commitOwnOperations([]kv.Operation{{Kind: kv.OperationDeleteRawPrefix, Key: prefix}})
 }
 
 func (m *Machine) isGatherBarrier(name string) bool {

@@ -15,7 +15,7 @@ var testGatherBarrier = kv.FormatGatherBarrier("job/1/addresses")
 // gatherDriver runs allgathers of two ranks, each on its own broker. Its window holds only the newest snapshot.
 type gatherDriver struct {
 	*driver
-	t         *testing.T
+	t         reporter
 	snapshots *history.History
 }
 

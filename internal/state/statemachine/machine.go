@@ -132,6 +132,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	batch = m.startTimeline(batch)
 	m.applyEntry(time.Duration(min(elapsed, uint64(maxLogTime-m.logTime))), batch)
 	m.entry = nil
+	m.evictRetainedRounds()
 }
 
 func (m *Machine) applyCommands(batch []byte) {
@@ -228,6 +229,9 @@ func (m *Machine) executeCommit(body []byte) wire.CommitReply {
 	}
 	if m.level >= LevelCapacity && wire.IsMergedTxn(&m.body.Txn) {
 		return m.executeMergedCommit()
+	}
+	if m.level >= LevelIntegrity && wire.IsGatherTxn(&m.body.Txn) {
+		return m.executeGatherCommit()
 	}
 	return m.executeTxn(m.body.User, &m.body.Txn, body)
 }
