@@ -59,6 +59,8 @@ func TestFenceErrorSaysWhetherWritesApplied(t *testing.T) {
 	requireError(t, err, client.ErrBarrierAborted, "missing ranks: 1")
 	requireError(t, err, client.ErrWritesApplied)
 
+	// Otherwise the next wait could see the arrival that has timed out, and the round could then take the other size.
+	f.waitForMissingRanks("job/b", 0, 1)
 	waitForToken := f.startArrival(session, "job/b", 0)
 	f.waitForMissingRanks("job/b", 1)
 	_, err = f.openSession(1).Fence(f.Ctx, "job/b", 1, 3, increment)
