@@ -13,6 +13,7 @@ import (
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/cli/devcluster"
 	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/platform/release"
 )
 
 // waitForOutput repeats runCommand until its output has all fragments. Runs of spaces count as one.
@@ -62,7 +63,7 @@ func TestTopNamesBusyPrefixAndUnmeasuredNodes(t *testing.T) {
 		}
 		return nil
 	})
-	d.waitForOutput(func() string { return d.runClientCommand(d.Brokers[0], 0, "status", "--brokers") }, "release 0.9.0", ": 4 ")
+	d.waitForOutput(func() string { return d.runClientCommand(d.Brokers[0], 0, "status", "--brokers") }, "release "+release.Number, ": 4 ")
 
 	requireContains(t, d.runAdminCommand(2, "top", "--credentials", d.getCredentialsPath("compute1")), `expected "admin"`)
 	requireContains(t, d.runAdminCommand(2, "top", "--sort", "keys"), `--sort is "keys"`)

@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// number is the newest release in CHANGELOG.md.
-const number = "0.10.0"
+// Number is the newest release in CHANGELOG.md.
+const Number = "0.10.0"
 
 // FormatVersion returns the release number, with the commit's time and hash if go build recorded them:
 // "0.2.0+20270108060812.9161cda". That is a semantic version, and also a Debian version that sorts by time.
@@ -19,10 +19,10 @@ func FormatVersion() string {
 		settings[setting.Key] = setting.Value
 	}
 	if settings["vcs.revision"] == "" {
-		return number
+		return Number
 	}
 	commitTime := strings.NewReplacer("-", "", ":", "", "T", "", "Z", "").Replace(settings["vcs.time"])
-	version := fmt.Sprintf("%s+%s.%.7s", number, commitTime, settings["vcs.revision"])
+	version := fmt.Sprintf("%s+%s.%.7s", Number, commitTime, settings["vcs.revision"])
 	if settings["vcs.modified"] == "true" {
 		version += ".dirty"
 	}
