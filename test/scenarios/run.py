@@ -31,6 +31,8 @@ REQUIREMENT_PROBES = {
     "namespaces": "true",
     "root": "setpriv --reuid 218001 --regid 218001 --clear-groups $ROOTCAST_BIN/rootcast --help",
     **{f"release-{release}": f"test -x $ROOTCAST_BIN/rootcast-{release}" for release in RELEASE_COMMITS},
+    "loop": "test -w /dev/loop-control && command -v mkfs.ext4 fsfreeze",
+    "slurm": "command -v slurmctld && command -v slurmd && command -v munged",
     "strace": "strace -o /dev/null true",
     "torch": 'ls -d "$ROOTCAST_PYTHON_PREFIX"/lib/python*/site-packages/torch',
     "mpich": 'command -v mpicc && test -d "$ROOTCAST_MPICH5_PREFIX"',
@@ -226,8 +228,12 @@ def main() -> None:
         runner = Runner(build_executables(Path(work_directory), cases), arguments.control, arguments.log_directory)
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(signal_number, runner.interrupt_cases)
+        cases.sort(key=lambda case: -case.seconds)
+        counts: collections.Counter[Outcome] = collections.Counter()
         with ThreadPoolExecutor(arguments.parallel) as pool:
-            counts = collections.Counter(pool.map(runner.run_case, sorted(cases, key=lambda case: -case.seconds)))
+            # Many known issues overload a node, so they run after the other cases.
+            for is_open in (False, True):
+                counts.update(pool.map(runner.run_case, [case for case in cases if bool(case.known_issue) == is_open]))
     print(f"{len(cases)} scenarios: " + ", ".join(f"{counts[outcome]} {outcome}" for outcome in Outcome))
     if counts[Outcome.UNEXPECTED_PASS]:
         sys.exit("a known issue passed: if it is fixed, delete its known_issue in cases.toml and its line in README.md")

@@ -87,3 +87,19 @@ def limit_follower_link(cluster: Cluster, bytes_per_second: int) -> RateLimiting
     cluster.restart_nodes(*cluster.brokers)  # The second broker prefers the second member.
     proxy.is_limited = True
     return proxy
+
+
+class SwitchableLink:
+    """flag makes a node reach target through a proxy, which forwards nothing while is_up is clear."""
+
+    def __init__(self, target: Node) -> None:
+        self.is_up = threading.Event()
+        self.is_up.set()
+        self.flag = start_proxy(target, self.copy_stream)
+
+    def copy_stream(self, source: socket.socket, destination: socket.socket, _: bool) -> None:
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                self.is_up.wait()
+                destination.sendall(data)
+        destination.shutdown(socket.SHUT_RDWR)

@@ -34,3 +34,8 @@ def wait_for_refusal(cluster: Cluster, node: Node, refused_name: str, timeout_se
 def require_members(cluster: Cluster) -> None:
     if not cluster.wait_for_members(20):
         abort_scenario(f"the upgraded members do not serve: {cluster.get_member_statuses()}")
+
+
+def wait_for_feature_level(cluster: Cluster) -> None:
+    """Wait until the store accepts a sequential put."""
+    assert wait_until(lambda: cluster.run_client(0, "put", "--sequential", "ready/", "", timeout="2s")[0] == 0, 30)
