@@ -1,4 +1,4 @@
-# A likely cause of N38: under a rate, a serial caller gets one commit for each cycle of the busy brokers
+# Under a rate, a serial caller gets one commit for each cycle of the busy brokers
 
 - **Found by:** a model testing release 0.9.0. File positions are of that release.
 - **Trigger:** plain use. One user has `--rate 5000`. Ten brokers have 200 callers each. An eleventh has one serial caller, with a timeout of 60 ms.
