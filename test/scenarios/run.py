@@ -57,6 +57,7 @@ class Case:
     requires: Sequence[str] = ()
     known_issue: str | None = None
     attempts: int = 1
+    only_by_name: bool = False
 
 
 def load_cases() -> list[Case]:
@@ -221,6 +222,7 @@ def main() -> None:
         if not any(fnmatch.fnmatch(case.name, name) for case in cases):
             parser.error(f"no case matches {name!r}")
     cases = [case for case in cases if any(fnmatch.fnmatch(case.name, name) for name in arguments.names or ["*"])]
+    cases = [case for case in cases if arguments.names or not case.only_by_name]
     if arguments.log_directory:
         arguments.log_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="rootcast-scenarios-") as work_directory:
