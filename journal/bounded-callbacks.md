@@ -32,6 +32,8 @@ Options that were rejected on paper:
 | 100,000 | 100 | 294, 280, 247 | 420, 365, 354 |
 
 So a watched key costs about 1 µs more, and any other key less. The first version searched a node's children through their pointers, and took 66 to 69 µs in the second row.
+The workload `watch` at `--scale small` showed no difference that the machine's load did not hide: in seven alternating pairs, its watch p99 was 7 to 29 ms before, and 10 to 31 ms after, with one run at 235 ms whose reads stayed fast.
+`exchange` with 4,000 ranks took 1.21, 1.26 and 1.90 s before, and 1.06, 1.47 and 1.83 s after.
 A change beyond a batch's limit arrives as a comparison, which omits a key that was created and deleted in between. A change of over 256 KiB always did.
 
 ## Exact reads
