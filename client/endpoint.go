@@ -210,5 +210,5 @@ func exchangeHello(socket *net.UnixConn, reader *wire.FrameReader, user uint32) 
 	if err := clientcore.DecodeReply(&codec, messageType, body, &welcome); err != nil {
 		return welcome, err
 	}
-	return welcome, cmp.Or(welcome.CheckRevision("the broker"), socket.SetDeadline(time.Time{}))
+	return welcome, cmp.Or(welcome.CheckRevision("the broker", wire.OldestClientRevision), socket.SetDeadline(time.Time{}))
 }

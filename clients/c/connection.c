@@ -239,7 +239,7 @@ static bool exchange_hello(struct request *request) {
     take_raw(reply, 3); // an empty Succession
     connection->merger_id = take_uint(reply);
   }
-  if (connection->revision < OLDEST_REVISION) {
+  if (connection->revision < OLDEST_CLIENT_REVISION) {
     fail_attempt(request, ROOTCAST_INVALID_ARGUMENT,
                  "the broker runs a release before 0.8.0: stop every member and broker, "
                  "install release 0.9.0 or later on all of them, and start them again");

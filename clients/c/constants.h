@@ -25,7 +25,7 @@
 
 // internal/model/wire
 #define PROTOCOL_VERSION 1
-#define OLDEST_REVISION 5
+#define OLDEST_CLIENT_REVISION 5
 #define REVISION 7
 #define LENGTH_BYTES 4
 #define MAX_BOUND_BYTES 1025

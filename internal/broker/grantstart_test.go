@@ -106,7 +106,7 @@ func TestStartVersionsReachChildBrokers(t *testing.T) {
 	w.Run(50 * time.Millisecond)
 	recorder, loop := &policyRecorder{}, w.NewProcess(event.Peer{Role: event.RoleBroker, Name: "child"}).NewLoop()
 	hello := &wire.Hello{Protocol: wire.ProtocolVersion, WithPolicy: true}
-	loop.Dial(event.Endpoint{Address: "member", Service: event.ServiceStore}, recorder).Send(new(wire.Codec).AppendFrame(nil, 0, hello))
+	loop.Dial(event.Endpoint{Address: "member", Service: event.ServiceStore}, recorder).Send(new(wire.Codec).AppendFrame(nil, wire.OldestRevision, hello))
 	w.Run(50 * time.Millisecond)
 	if added := recorder.delta.Added; recorder.err != nil || len(added) != 2 || added[1].StartVersion != start {
 		t.Errorf("the grants are %v (%v), expected StartVersion %d", added, recorder.err, start)

@@ -43,7 +43,7 @@ func TestRelayMergesNoOversizedArrivalSets(t *testing.T) {
 		done(&wire.ArriveReply{Outcome: wire.BarrierReleased}, nil)
 	}
 	child := w.dial("relay", event.Peer{Role: event.RoleBroker, Name: "child"})
-	child.conn.Send(child.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	child.conn.Send(child.codec.AppendFrame(nil, wire.OldestRevision, &wire.Hello{Protocol: wire.ProtocolVersion}))
 	if err := child.receive(0, &child.welcome); err != nil {
 		t.Fatal(err)
 	}

@@ -71,7 +71,7 @@ func TestPinForGrandchildOfRelease3IsRefused(t *testing.T) {
 	w, member, _ := startGrantedChain(t, broker.Config{})
 	version := member.write("shared/a", "secret")
 	child := w.dial("relay", event.Peer{Role: event.RoleBroker, Name: "child"})
-	child.conn.Send(child.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	child.conn.Send(child.codec.AppendFrame(nil, wire.OldestRevision, &wire.Hello{Protocol: wire.ProtocolVersion}))
 	_ = child.expectError(child.send(&wire.Pin{Timeout: testTimeout, Version: version, User: kv.UnmappedUser}), kv.CodeInvalidArgument)
 }
 

@@ -79,19 +79,13 @@ func TestUsageCountsEachRequestOnceAtItsBroker(t *testing.T) {
 	}
 }
 
-func TestSilentOrOutdatedBrokerCostsNoOtherUsage(t *testing.T) {
+func TestSilentBrokerCostsNoOtherUsage(t *testing.T) {
 	w := newTestWorld(t)
 	processes, leaf := w.startUsageTree(), w.connect("leaf1")
-	outdated := w.dial("middle", event.Peer{Role: event.RoleBroker, Name: "outdated"})
-	outdated.conn.Send(outdated.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion, Subscribe: true}))
-	w.Run(10 * time.Millisecond)
 	processes["leaf2"].SetPaused(true)
 	result := w.measureUsage(usage.Query{Depth: 1}, func() { leaf.sendRead(atLeast(0), "a/key") })
-	if result.IsFinal || describeRows(result.Keys) != "a/=1@leaf1/1" || fmt.Sprint(result.AnsweredBrokers, result.OutdatedBrokers) != "[leaf1 middle other top] [outdated]" {
+	if result.IsFinal || describeRows(result.Keys) != "a/=1@leaf1/1" || fmt.Sprint(result.AnsweredBrokers, result.OutdatedBrokers) != "[leaf1 middle other top] []" {
 		t.Errorf("the result is %+v", result)
-	}
-	if len(outdated.frames) != 1 {
-		t.Errorf("the outdated broker received frames %v, expected only ID 0", outdated.frames)
 	}
 }
 

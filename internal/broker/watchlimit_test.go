@@ -72,7 +72,7 @@ func TestAbandonedWatchesCauseNoFinalError(t *testing.T) {
 	w := newTestWorld(t)
 	version := w.startMember("member", 1).write("other", "")
 	w.startBroker("leaf", broker.Config{}, "member")
-	for _, c := range []*testClient{w.connectAtRevision("leaf", wire.OldestRevision), w.connectAtRevision("leaf", wire.OldestRevision)} {
+	for _, c := range []*testClient{w.connectAtRevision("leaf", wire.OldestClientRevision), w.connectAtRevision("leaf", wire.OldestClientRevision)} {
 		for index := range 30_000 {
 			c.send(&wire.Watch{Timeout: time.Minute, Since: version, Target: kv.WatchTarget{Key: fmt.Sprint(index)}})
 		}

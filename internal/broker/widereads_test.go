@@ -146,7 +146,7 @@ func TestCommitOnLinkToAnotherStoreIsNotProposed(t *testing.T) {
 	w := newTestWorld(t)
 	member := w.startMember("member", 2)
 	c := w.dial("member", event.Peer{Role: event.RoleBroker, Name: "leaf"})
-	c.conn.Send(c.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion, Since: kv.Token{Store: 1}}))
+	c.conn.Send(c.codec.AppendFrame(nil, wire.OldestRevision, &wire.Hello{Protocol: wire.ProtocolVersion, Since: kv.Token{Store: 1}}))
 	c.send(makeCommit(1))
 	if w.Run(time.Second); member.commitCount != 0 || !c.isClosed {
 		t.Errorf("commitCount is %d and isClosed is %t, expected 0 and true", member.commitCount, c.isClosed)

@@ -12,13 +12,11 @@ import (
 	"holloway.example/rootcast/internal/platform/event"
 )
 
-// earlierPeer is a member of a release up to 0.8.0: it declares no revision, and answers each FrameStatus on its own control link.
+// earlierPeer records the answers to its status requests.
 type earlierPeer struct {
 	closeRecorder
-	codec   peernet.Codec
-	control event.Conn
-	// statusJSON is empty for a peer that never answers.
-	statusJSON  string
+	codec       peernet.Codec
+	control     event.Conn
 	answeredIDs []uint64
 }
 
@@ -28,30 +26,24 @@ func (p earlierPeerInbound) HandleClose(error) {}
 
 func (p earlierPeerInbound) HandleFrame(frame []byte) {
 	var message peernet.StatusMessage
-	switch kind := peernet.FrameType(frame[0]); {
-	case p.codec.Parse(frame[1:], &message) != nil:
-	case kind == peernet.FrameStatusReply:
+	if peernet.FrameType(frame[0]) == peernet.FrameStatusReply && p.codec.Parse(frame[1:], &message) == nil {
 		p.answeredIDs = append(p.answeredIDs, message.ID)
-	case kind == peernet.FrameStatus && p.statusJSON != "" && !p.isClosed:
-		message.Content = []byte(p.statusJSON)
-		p.control.Send(p.codec.Encode(peernet.FrameStatusReply, &message))
 	}
 }
 
-func TestPeerWithoutRevisionIsAdmittedOnlyWithTheStatusOfRelease8(t *testing.T) {
+func TestPeerIsAdmittedOnlyWithTheRevisionOfRelease9(t *testing.T) {
 	for name, test := range map[string]struct {
-		statusJSON string
+		requests   []peernet.StatusMessage
 		isAdmitted bool
 	}{
-		"0.3.0":     {`{"name":"m3","supported_feature_level":2}`, false},
-		"0.7.0":     {`{"name":"m3","supported_feature_level":6}`, false},
-		"0.8.0":     {`{"name":"m3","supported_feature_level":6,"supports_forced_upgrade":true}`, true},
-		"no status": {"", false},
+		"0.8.0":      {[]peernet.StatusMessage{{ID: 1}, {ID: 2}}, false},
+		"only pings": {nil, false},
+		"0.9.0":      {[]peernet.StatusMessage{{Content: []byte{wire.RevisionCapacity}}, {ID: 1}, {ID: 2}}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t, 1, 3)
 			c.requireConvergence()
-			acceptor, replaced, peer := c.members[0], c.members[2], &earlierPeer{statusJSON: test.statusJSON}
+			acceptor, replaced, peer := c.members[0], c.members[2], new(earlierPeer)
 			var log strings.Builder
 			acceptor.replica.env.Logger = slog.New(slog.NewTextHandler(&log, nil))
 			hello := &peernet.Hello{Protocol: peernet.ProtocolVersion, Identity: replaced.replica.network.Known.Self}
@@ -69,8 +61,8 @@ func TestPeerWithoutRevisionIsAdmittedOnlyWithTheStatusOfRelease8(t *testing.T) 
 			peer.control = loop.Dial(event.Endpoint{Name: acceptor.name, Address: acceptor.name, Service: event.ServicePeer}, peer)
 			peer.control.Send(peer.codec.Encode(peernet.FrameHello, hello))
 			peer.control.Send(ping)
-			for id := range uint64(2) {
-				peer.control.Send(peer.codec.Encode(peernet.FrameStatus, &peernet.StatusMessage{ID: id + 1}))
+			for _, request := range test.requests {
+				peer.control.Send(peer.codec.Encode(peernet.FrameStatus, &request))
 			}
 			for step := 0; step < 25 && !peer.isClosed; step++ {
 				peer.control.Send(ping)

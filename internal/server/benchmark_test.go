@@ -91,7 +91,7 @@ func encodeFrame(message wire.Message) []byte { return new(wire.Codec).AppendFra
 
 func (h *testHost) connectPeer(peer event.Peer) event.Handler {
 	handler := h.server.Accept(discardConn{}, peer)
-	handler.HandleFrame(encodeFrame(&wire.Hello{Protocol: wire.ProtocolVersion}))
+	handler.HandleFrame(new(wire.Codec).AppendFrame(nil, wire.OldestRevision, &wire.Hello{Protocol: wire.ProtocolVersion}))
 	return handler
 }
 

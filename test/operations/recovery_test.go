@@ -1,10 +1,8 @@
 package operations
 
 import (
-	"errors"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -69,18 +67,9 @@ func TestForcedRecoveryDuringUpgradeReusesNoVersion(t *testing.T) {
 	requireNoError(t, os.RemoveAll(rebooted.Argv[slices.Index(rebooted.Argv, "--witness-dir")+1]))
 	upgraded.Argv[0] = testcluster.BuildBinary(t)
 	d.StartNodes(upgraded, rebooted)
-	waitUntil(d.Ctx, t, func() error {
-		if output := d.runAdminCommand(2, "member", "force-recover"); !strings.Contains(output, "upgrade and restart it") {
-			return errors.New(output)
-		}
-		return nil
-	})
-	d.stopNodes(rebooted)
-	rebooted.Argv[0] = upgraded.Argv[0]
-	d.StartNodes(rebooted)
+	d.waitForLog(rebooted, "neither votes nor serves until it has recovered", 1)
 	minVersion := kv.ComputeFirstVersion(time.Now())
 	d.forceRecovery()
-	absent.Argv[0] = upgraded.Argv[0]
 	d.StartNodes(absent)
 	if version := d.waitForVoters(d.Members...).Version; version < minVersion {
 		t.Errorf("the forced store has version %d, expected at least %d", version, minVersion)

@@ -10,10 +10,10 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 )
 
-var refusedBinary = flag.String("refused-binary", "", "absolute `PATH` of the rootcast executable of a release before 0.8.0")
+var refusedBinary = flag.String("refused-binary", "", "absolute `PATH` of the rootcast executable of release 0.8.0")
 
 // An operator attempts a rolling upgrade, and then follows the step in the refusals.
-func TestReleaseBefore8IsRefusedAndUpgradesWithAllNodesStopped(t *testing.T) {
+func TestReleaseBefore9IsRefusedAndUpgradesWithAllNodesStopped(t *testing.T) {
 	if *refusedBinary == "" {
 		t.Skip("needs -refused-binary")
 	}
@@ -25,7 +25,8 @@ func TestReleaseBefore8IsRefusedAndUpgradesWithAllNodesStopped(t *testing.T) {
 		return testcluster.RunCommand(t, expectedStatus, slices.Concat([]string{binary}, arguments, []string{"--endpoint", broker.Endpoint})...)
 	}
 	runClient(0, *refusedBinary, d.Brokers[1], "put", "before", "1")
-	requireContains(t, runClient(2, binary, d.Brokers[1], "get", "before"), wire.UpgradeStep)
+	runClient(0, binary, d.Brokers[1], "get", "before")
+	counter := d.createExpiringCounter(*refusedBinary)
 
 	nodes := d.Nodes()
 	upgraded := []*devcluster.Node{d.Members[0], d.Brokers[0]}
@@ -51,7 +52,8 @@ func TestReleaseBefore8IsRefusedAndUpgradesWithAllNodesStopped(t *testing.T) {
 	}
 	d.waitForNewestLevel()
 	requireContains(t, runClient(0, binary, d.Brokers[0], "get", "before", "during", "--latest"), "1\n2")
-	runClient(0, binary, d.Brokers[0], "put", "after", "3")
+	runClient(0, *refusedBinary, d.Brokers[0], "put", "after", "3")
+	runClient(0, binary, d.Brokers[0], "add", counter, "1")
 	d.waitForEqualRoots()
 	d.stopNodes(d.Members...)
 	d.requireDirectoryRefusal(*refusedBinary, d.Members[0])

@@ -61,7 +61,7 @@ func (d *deployment) openStoreConn(conn net.Conn) (*storeConn, error) {
 	deadline, _ := d.Ctx.Deadline()
 	requireNoError(d.T, conn.SetDeadline(deadline))
 	c := &storeConn{Conn: conn, reader: wire.NewFrameReader(conn)}
-	return c, c.exchangeFrames(0, &wire.Hello{Protocol: wire.ProtocolVersion}, wire.TypeWelcome)
+	return c, c.exchangeFrames(wire.OldestRevision, &wire.Hello{Protocol: wire.ProtocolVersion}, wire.TypeWelcome)
 }
 
 func (c *storeConn) exchangeFrames(id uint64, request wire.Message, replyType wire.Type) error {

@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -155,27 +154,14 @@ func TestDenialInMembersFileReachesBrokers(t *testing.T) {
 	d.requireCertificateRefused(d.loadCredentials("compute2"), nil, d.Brokers[0])
 }
 
-// requireRosterCommandsRefused checks the commands of this release beside a member of the previous one.
-func (d *deployment) requireRosterCommandsRefused() {
-	d.T.Helper()
-	original := d.readFile(d.ClusterFile)
-	for _, arguments := range [][]string{
-		{"add", "kv9=127.0.0.1:1", "--spare"}, {"replace", d.Members[0].Name, "kv9=127.0.0.1:1"}, {"remove", d.Members[0].Name, "--deny"},
-	} {
-		d.requireRefusedChange("need feature level 7", arguments...)
-	}
-	if _, err := os.Stat(d.getCredentialsPath("kv9")); !errors.Is(err, os.ErrNotExist) || d.readFile(d.ClusterFile) != original {
-		d.T.Errorf("a refused command changed the cluster file or issued credentials: %v", err)
-	}
-}
-
-func TestDenialNamesOldBrokersDuringUpgrade(t *testing.T) {
+func TestDenialReachesOldBrokersDuringUpgrade(t *testing.T) {
 	d := startMixedTree(t)
-	// A leaf may start below its second relay.
-	d.waitForOutput(func() string { return d.runAdminCommand(0, "cert", "deny", "compute6") },
-		"does not apply on all nodes yet", "from the store: compute[2-4,6].", "Copy the updated cluster file to every broker")
-	requireContains(t, d.runAdminCommand(2, "member", "remove", "kv1", "--deny"), "needs one more step", "compute[2-4,6]")
-	requireContains(t, d.runAdminCommand(2, "member", "add", "kv2=127.0.0.1:1", "--spare"), "nothing changed", "finish the upgrade first")
-	requireNoError(t, config.SetStoreGeneration(d.ClusterFile, 1))
-	requireContains(t, d.runAdminCommand(0, "cert", "deny", "compute6"), "Upgrade them")
+	d.runAdminCommand(0, "cert", "deny", "compute6")
+	for _, broker := range d.Brokers[:5] {
+		path := filepath.Join(filepath.Dir(broker.Endpoint), broker.Name+rosterfile.Extension)
+		d.waitForOutput(func() string {
+			contents, _ := os.ReadFile(path) // It is absent until the broker has saved a roster.
+			return string(contents)
+		}, `"denials":[{"name":"compute6"`)
+	}
 }

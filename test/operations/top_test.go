@@ -96,11 +96,11 @@ func TestTopAndSurveyDuringUpgrade(t *testing.T) {
 	d := startMixedTree(t)
 	background := d.startLoad(d.Brokers...)
 	d.waitForOutput(func() string { return d.runAdminCommand(0, "top", "--duration", "200ms") },
-		"measured 2 of 6 brokers", "no answer 2: compute[4,6]", "release 0.8.0 2: compute[2-3]", "load/")
-	d.waitForOutput(func() string { return d.runClientCommand(d.Brokers[4], 0, "status", "--brokers", "--json") }, `"0.8.0 or earlier":2`, `"unknown":2`)
+		"measured 6 of 6 brokers", "load/")
+	d.waitForOutput(func() string { return d.runClientCommand(d.Brokers[4], 0, "status", "--brokers") }, "release 0.9.0", ": 2 ", ": 4 ")
 	requireContains(t, testcluster.RunCommand(t, 0, *previousBinary, "status", "--brokers", "--endpoint", d.Brokers[2].Endpoint), "6 ok")
-	requireContains(t, d.runClientCommand(d.Brokers[2], 0, "job", "inspect"), "the broker runs release 0.8.0", "Leases: 0")
-	requireContains(t, d.runClientCommand(d.Brokers[3], 0, "job", "inspect"), "relay compute2 runs release 0.8.0", "Leases: 0")
-	requireContains(t, d.runClientCommand(d.Brokers[4], 0, "job", "inspect"), "Awaited keys: 0\n")
+	for _, broker := range d.Brokers[2:5] {
+		requireContains(t, d.runClientCommand(broker, 0, "job", "inspect"), "Awaited keys: 0\n")
+	}
 	background.waitForProgress()
 }

@@ -31,7 +31,6 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	binary := testcluster.BuildBinary(t)
 	d, processIDs := startDevCommand(t, *previousBinary, "--brokers", "3", "--fanout", "1")
 	d.waitForVoters(d.Members...)
-	counter := d.createExpiringCounter(*previousBinary)
 	background, job := d.startLoad(d.Brokers...), d.startCoordinatedJob()
 	for index, node := range d.Nodes() {
 		d.terminateDevProcess(node, processIDs[index])
@@ -42,9 +41,6 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		d.StartNodes(node)
 		requireNoError(t, d.WaitUntilReady(d.Ctx, node))
 		d.waitForVoters(d.Members...)
-		if index < len(d.Members)-1 {
-			d.requireRosterCommandsRefused()
-		}
 		background.waitForProgress()
 		job.waitForProgress()
 		d.runJob(*previousBinary, binary, "job/"+node.Name+"/1/")
@@ -53,7 +49,6 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	d.waitForNewestLevel()
 	job.waitForProgress()
 	job.stop()
-	d.CommitOperations(d.openSession(d.Brokers[0]), client.AddOperation(counter, 1))
 	background.waitForProgress()
 	background.stop()
 	d.waitForEqualRoots()
@@ -189,6 +184,8 @@ func (d *deployment) runJob(writer, reader, prefix string) {
 	runClient(writer, last, "put", prefix+"address", "node7:5000", "--lease", lease)
 	runClient(writer, last, "append", prefix+"events", chunkedValue)
 	runClient(writer, last, "barrier", prefix+"start", "--rank", "0", "--size", "1")
+	runClient(writer, last, "fence", prefix+"start", "--rank", "0", "--size", "1", prefix+"events", chunkedValue)
+	requireContains(d.T, runClient(writer, last, "allgather", prefix+"start", "--rank", "0", "--size", "1", "gathered"), "gathered")
 	requireContains(d.T, runClient(reader, first, "get", prefix+"address", prefix+"events", "--wait"), "node7:5000\n"+chunkedValue)
 	requireContains(d.T, runClient(reader, first, "list", prefix), prefix+"address\n"+prefix+"events")
 	requireContains(d.T, runClient(reader, first, "watch", prefix+"address", "--count", "1"), "node7:5000")

@@ -25,7 +25,7 @@ from pathlib import Path
 SUITE_DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = SUITE_DIRECTORY.parents[1]
 CASE_DIRECTORY = SUITE_DIRECTORY / "cases"
-RELEASE_COMMITS = {"0.3.0": "2220273838bc", "0.6.0": "6027d1d09f4d", "0.8.0": "6c69ff65762b"}
+RELEASE_COMMITS = {"0.3.0": "2220273838bc", "0.6.0": "6027d1d09f4d", "0.8.0": "6c69ff65762b", "0.9.0": "2e070a0a6aad"}
 # For each requirement, a shell command that succeeds in a case's namespaces if the requirement is met.
 REQUIREMENT_PROBES = {
     "namespaces": "true",

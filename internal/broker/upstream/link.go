@@ -260,7 +260,7 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 		if err := l.codec.Parse(body, &welcome); err != nil {
 			return err
 		}
-		if err := welcome.CheckRevision("the parent"); err != nil {
+		if err := welcome.CheckRevision("the parent", wire.OldestRevision); err != nil {
 			l.logRefusal(err)
 			return err
 		}

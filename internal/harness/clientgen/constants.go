@@ -13,7 +13,7 @@ import (
 var scalarGroups = []struct{ packagePath, names string }{
 	{kvPackage, `MaxKeyBytes MaxInlineBytes MaxValueBytes MaxCommitBytes MaxCommitOperations MaxReadKeys MaxBarrierSize MaxTTL
 		MaxOccasionalCommits occasionalInterval ReportsSizeFlag gatherSuffix recallSuffix gatherKeySuffixBytes nameSizeBits wordBytes`},
-	{wirePackage, `ProtocolVersion OldestRevision Revision LengthBytes MaxBoundBytes ValuePageBytes ManifestOffset lifetimeFlag
+	{wirePackage, `ProtocolVersion OldestClientRevision Revision LengthBytes MaxBoundBytes ValuePageBytes ManifestOffset lifetimeFlag
 		MaxPartBytes partFlag MaxFenceTimeout ticketBits RevisionCapacity RevisionIntegrity GatherReceiptID`},
 	{valueHashPackage, "ChunkBytes ManifestHeaderBytes"},
 	{eventPackage, "MaxFrameBytes"},

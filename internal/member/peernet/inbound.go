@@ -39,7 +39,7 @@ func (n *Network) Accept(conn event.Conn, remote event.Peer) event.Handler {
 		n.Logger.Warn("refused a peer connection: expected another member", "peer", remote.Name, "role", remote.Role)
 		conn.Close()
 	}
-	return &Inbound{network: n, Conn: conn, name: remote.Name, acceptTick: n.TickCount}
+	return &Inbound{network: n, Conn: conn, name: remote.Name}
 }
 
 // Inbound is an accepted connection from a peer.
@@ -52,11 +52,8 @@ type Inbound struct {
 	hasPinged bool
 	// receiveTick is the tick of the last input, and progressTick that of the last ping or of a later FrameProgress.
 	receiveTick, progressTick int
-	// Revision is the highest wire.Revision of both ends. While it is 0, every frame but a ping is added to deferredFrames.
-	Revision       uint32
-	deferredFrames [][]byte
-	deferredBytes  int
-	acceptTick     int
+	// Revision is the highest wire.Revision of both ends, or 0 until the peer has declared its own.
+	Revision uint32
 }
 
 // HandleFrame implements event.Handler.
@@ -89,14 +86,14 @@ func (p *Inbound) dispatch(kind FrameType, body []byte) error {
 		return errors.New("expected exactly one hello, as the first frame")
 	case kind == FrameHello:
 		return p.handleHello(body)
-	case kind == FramePing:
+	case kind == FramePing && (!p.hasPinged || p.Revision != 0):
 		return p.handlePing(body)
 	case p.Peer == nil:
 		return p.newUnknownMemberError()
 	case isRevisionFrame(kind, body):
-		return p.handleRevisionFrame(kind, body)
+		return p.handleRevisionFrame(body)
 	case p.Revision == 0:
-		return p.deferFrame(kind, body)
+		return errOldRelease
 	case n.Handlers[kind] != nil:
 		return n.Handlers[kind](p, body)
 	case n.Consensus != nil && p.Hello.Identity.Store == n.Known.Self.Store:
@@ -126,9 +123,6 @@ func (p *Inbound) handleHello(body []byte) error {
 
 // handlePing also serves an unknown sender: it may have been added, or have to learn that it was removed.
 func (p *Inbound) handlePing(body []byte) error {
-	if err := p.repeatStatusRequest(); err != nil {
-		return err
-	}
 	wasAttached := p.Peer != nil
 	message, err := p.network.HandleAnnouncement(p.name, FramePing, body)
 	if err != nil {

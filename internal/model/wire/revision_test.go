@@ -16,10 +16,11 @@ func TestRevisionOfEachReleasesHello(t *testing.T) {
 		"broker of 0.3.0":    {body: "\x01\x07\x00\x00\x00", isBroker: true, isRefused: true},
 		"bulk link of 0.4.0": {body: "\x01\x08\x00\x00\x00", isBroker: true, isRefused: true},
 		"broker of 0.6.0":    {body: "\x01\x6f\x00\x00\x00", isBroker: true, isRefused: true},
-		"broker of 0.8.0":    {body: "\x01\xef\x01\x00\x00\x00", isBroker: true, expected: OldestRevision},
+		"broker of 0.8.0":    {body: "\x01\xef\x01\x00\x00\x00", isBroker: true, isRefused: true},
+		"broker of 0.9.0":    {body: "\x01\xef\x01\x00\x00\x00", id: RevisionCapacity, isBroker: true, expected: RevisionCapacity},
 		"survey of 0.8.0":    {body: "\x01\x00\x00\x00\x00", isBroker: true},
-		"C client of 0.8.0":  {body: "\x01\x08\x00\x00\x00", expected: OldestRevision},
-		"Go client of 0.8.0": {body: "\x01\x28\x00\x00\x00", expected: OldestRevision},
+		"C client of 0.8.0":  {body: "\x01\x08\x00\x00\x00", expected: OldestClientRevision},
+		"Go client of 0.8.0": {body: "\x01\x28\x00\x00\x00", expected: OldestClientRevision},
 		"client of 0.9.0":    {body: "\x01\xe8\x01\x00\x00\x00", id: RevisionCapacity, expected: RevisionCapacity},
 		"later client":       {body: "\x01\xe8\x01\x00\x00\x00", id: Revision + 1, expected: Revision},
 	} {
@@ -40,9 +41,9 @@ func TestHelloHasTheFlagsThatRelease8Needs(t *testing.T) {
 	}
 }
 
-func TestServerOfRelease7IsRefused(t *testing.T) {
-	for revision, isRefused := range map[uint32]bool{0: true, 4: true, OldestRevision: false, Revision: false} {
-		if err := (&Welcome{Revision: revision}).CheckRevision("the parent"); (err != nil) != isRefused {
+func TestParentOfRelease8IsRefused(t *testing.T) {
+	for revision, isRefused := range map[uint32]bool{0: true, 5: true, OldestRevision: false, Revision: false} {
+		if err := (&Welcome{Revision: revision}).CheckRevision("the parent", OldestRevision); (err != nil) != isRefused {
 			t.Errorf("revision %d returned %v, expected isRefused %t", revision, err, isRefused)
 		}
 	}

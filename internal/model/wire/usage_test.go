@@ -51,7 +51,7 @@ func TestSurveyReportHasReleasesOnlyFromRevisionCapacity(t *testing.T) {
 		t.Errorf("decoded %+v, %v", decoded, err)
 	}
 	const oldestEncoding = "\x02\x01a\x00\x00\x00\x00\x00\x00\x01b\x00\x00\x00\x00\x00\x00"
-	encoded := codec.Append(nil, report.LimitToRevision(OldestRevision))
+	encoded := codec.Append(nil, report.LimitToRevision(OldestClientRevision))
 	if err := codec.Parse(encoded, &decoded); err != nil || string(encoded) != oldestEncoding || !reflect.DeepEqual(&decoded, report) {
 		t.Errorf("encoded %q, and decoded %+v, %v; expected %q", encoded, decoded, err, oldestEncoding)
 	}

@@ -1,7 +1,7 @@
-"""The "member add" of release 0.8.0 must work during a rolling upgrade.
+"""The "member add" of release 0.9.0 must work during a rolling upgrade.
 
-kv1 is upgraded, and kv2 leads with release 0.8.0, as in the manual's order. kv3 is removed, emptied and added again.
-With --control, kv1 stays on release 0.8.0.
+kv1 is upgraded, and kv2 leads with release 0.9.0, as in the manual's order. kv3 is removed, emptied and added again.
+With --control, kv1 stays on release 0.9.0.
 """
 
 import shutil
@@ -14,7 +14,7 @@ from lib.scenario import check_condition, exit_with_result
 
 # The command fails only if one of its requests reaches kv1.
 ATTEMPT_COUNT = 12
-PREVIOUS = get_release_path("0.8.0")
+PREVIOUS = get_release_path("0.9.0")
 with Deployment("kv1", "kv2", "kv3", executable=PREVIOUS) as store:
     kv1, kv2, kv3 = store.members
     store.start_store()

@@ -1,6 +1,6 @@
 """A listing that runs during a rolling upgrade must see only a delay.
 
-The store runs release 0.8.0, the oldest that may join a running cluster. Two members and the broker are upgraded, and
+The store runs release 0.9.0, the oldest that may join a running cluster. Two members and the broker are upgraded, and
 the two members are then restarted one at a time. With --control, the third is upgraded too.
 """
 
@@ -15,7 +15,7 @@ from lib.scenario import check_condition, exit_with_result
 
 KEY_COUNT = 60000
 
-with Cluster("--brokers", "1", executable=get_release_path("0.8.0")) as cluster:
+with Cluster("--brokers", "1", executable=get_release_path("0.9.0")) as cluster:
 
     def write_keys(value: str) -> None:
         cluster.require_success(
