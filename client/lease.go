@@ -10,6 +10,7 @@ import (
 
 	"holloway.example/rootcast/internal/client/clientcore"
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/bootclock"
 )
 
 // LeaseID names a lease. It is the version of the grant, and no fencing token: a later leader can hold an earlier lease.
@@ -61,10 +62,10 @@ type Lease struct {
 	session *Session
 	id      LeaseID
 	ttl     time.Duration
-	// validUntil is the TTL after the last successful renewal was sent. The store expires the lease no sooner.
-	validUntil atomic.Pointer[time.Time]
-	lifetime   context.Context
-	end        context.CancelCauseFunc
+	// deadline is the bootclock.Time one TTL after the last successful renewal was sent. The store expires the lease no sooner.
+	deadline atomic.Int64
+	lifetime context.Context
+	end      context.CancelCauseFunc
 	// slot is that of the next renewal. The mutex of the client's renewalSchedule guards it.
 	slot renewalSlot
 }
@@ -72,18 +73,18 @@ type Lease struct {
 // GrantLease creates a lease that ends when it was not renewed for ttl, and starts to renew it.
 // ctx bounds only the grant. The caller must Revoke or Close the lease.
 func (s *Session) GrantLease(ctx context.Context, ttl time.Duration) (*Lease, error) {
-	sentAt := time.Now()
+	sentAt := bootclock.Now()
 	token, err := s.commitOperations(ctx, Operation{Kind: kv.OperationGrantLease, TTL: ttl})
 	if err != nil {
 		return nil, err
 	}
 	id := LeaseID(token.Version)
 	s.core.RecordLease(id)
-	if time.Since(sentAt) <= ttl/renewalsPerTTL {
+	if bootclock.Now() <= sentAt.Add(ttl/renewalsPerTTL) {
 		return s.startLease(id, ttl, sentAt), nil
 	}
 	lease, err := s.ResumeLease(ctx, id)
-	if IsRetryable(err) && time.Since(sentAt) < ttl {
+	if IsRetryable(err) && bootclock.Now() < sentAt.Add(ttl) {
 		return s.startLease(id, ttl, sentAt), nil // which renews at once
 	}
 	if err != nil {
@@ -97,12 +98,13 @@ func (s *Session) GrantLease(ctx context.Context, ttl time.Duration) (*Lease, er
 // fails with ErrLeaseExpired if the lease has ended. Use it after ErrLeaseUnconfirmed,
 // or in another process, whose session must first Observe a token of the lease's store.
 func (s *Session) ResumeLease(ctx context.Context, id LeaseID) (*Lease, error) {
+	origin := bootclock.ReadOrigin()
 	ttl, sentAt, err := s.core.RenewLease(ctx, id)
 	if err != nil {
 		return nil, err
 	}
 	s.core.RecordLease(id)
-	return s.startLease(id, ttl, sentAt), nil
+	return s.startLease(id, ttl, origin.Convert(sentAt)), nil
 }
 
 // RevokeLease ends a lease and deletes its keys in one commit. Revoking a lease that has ended succeeds.
@@ -110,7 +112,7 @@ func (s *Session) RevokeLease(ctx context.Context, id LeaseID) (Token, error) {
 	return s.commitOperations(ctx, Operation{Kind: kv.OperationRevokeLease, Lease: id})
 }
 
-func (s *Session) startLease(id LeaseID, ttl time.Duration, sentAt time.Time) *Lease {
+func (s *Session) startLease(id LeaseID, ttl time.Duration, sentAt bootclock.Time) *Lease {
 	lease := &Lease{session: s, id: id, ttl: ttl}
 	lease.lifetime, lease.end = context.WithCancelCause(s.client.lifetime)
 	lease.scheduleRenewal(sentAt)
@@ -119,21 +121,24 @@ func (s *Session) startLease(id LeaseID, ttl time.Duration, sentAt time.Time) *L
 }
 
 // scheduleRenewal follows a grant or renewal that was sent at sentAt.
-func (l *Lease) scheduleRenewal(sentAt time.Time) {
-	l.validUntil.Store(new(sentAt.Add(l.ttl)))
+func (l *Lease) scheduleRenewal(sentAt bootclock.Time) {
+	l.deadline.Store(int64(sentAt.Add(l.ttl)))
 	// The jitter spreads the renewals of leases that were granted together.
 	interval := l.ttl / renewalsPerTTL
 	l.session.client.renewals.addLease(l, sentAt.Add(interval-rand.N(interval/16)))
 }
 
+func (l *Lease) getDeadline() bootclock.Time { return bootclock.Time(l.deadline.Load()) }
+
 // renewOnce retries until a renewal succeeds or the lease may have expired.
 func (l *Lease) renewOnce() {
-	ctx, cancel := context.WithDeadline(l.lifetime, *l.validUntil.Load())
+	ctx, cancel := bootclock.WithDeadline(l.lifetime, l.getDeadline())
 	defer cancel()
+	origin := bootclock.ReadOrigin()
 	_, sentAt, err := l.session.core.RenewLease(ctx, l.id)
 	switch {
 	case err == nil:
-		l.scheduleRenewal(sentAt)
+		l.scheduleRenewal(origin.Convert(sentAt))
 	case IsRetryable(err):
 		l.end(fmt.Errorf("%w; last error: %s", l.describeUnconfirmed(), err.Error()))
 	default:
@@ -155,10 +160,10 @@ func (l *Lease) TTL() time.Duration { return l.ttl }
 func (l *Lease) Done() <-chan struct{} { return l.lifetime.Done() }
 
 // Err returns nil while the lease cannot have expired. It reads the clock, so it is right even
-// just after the process was paused. Afterwards it matches ErrLeaseExpired, ErrLeaseUnconfirmed,
+// just after the process was paused or its machine suspended. Afterwards it matches ErrLeaseExpired, ErrLeaseUnconfirmed,
 // ErrWrongStore, or ErrClosed if the lease or its client was closed.
 func (l *Lease) Err() error {
-	if l.lifetime.Err() == nil && time.Until(*l.validUntil.Load()) <= 0 {
+	if l.lifetime.Err() == nil && bootclock.Until(l.getDeadline()) <= 0 {
 		l.end(l.describeUnconfirmed())
 	}
 	err := context.Cause(l.lifetime)

@@ -1,7 +1,7 @@
 package client
 
 import (
-	"context"
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -9,6 +9,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/bootclock"
 )
 
 // renewalSlotWidth is how much earlier than due a lease may be renewed, so that it shares a request with others.
@@ -16,39 +17,37 @@ const renewalSlotWidth = 10 * time.Millisecond
 
 // renewalSlot identifies leases that are renewed together. They have one TTL, so that their retries have about the same deadline.
 type renewalSlot struct {
-	store kv.StoreID
-	ttl   time.Duration
-	// dueTime is relative to renewalSchedule.origin.
-	dueTime time.Duration
+	store   kv.StoreID
+	ttl     time.Duration
+	dueTime bootclock.Time
 }
 
 type renewalGroup struct {
 	leases map[*Lease]struct{}
-	timer  *time.Timer
+	timer  *bootclock.Timer
 }
 
 // renewalSchedule holds the leases of a client that wait for their next renewal. It is safe for concurrent use, and its zero value is empty.
 type renewalSchedule struct {
 	mutex  sync.Mutex
-	origin time.Time
 	groups map[renewalSlot]*renewalGroup
 }
 
 // addLease does nothing if lease has ended.
-func (s *renewalSchedule) addLease(lease *Lease, dueTime time.Time) {
+func (s *renewalSchedule) addLease(lease *Lease, dueTime bootclock.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if lease.lifetime.Err() != nil {
 		return
 	}
 	if s.groups == nil {
-		s.origin, s.groups = time.Now(), map[renewalSlot]*renewalGroup{}
+		s.groups = map[renewalSlot]*renewalGroup{}
 	}
-	slot := renewalSlot{lease.session.Token().Store, lease.ttl, dueTime.Sub(s.origin).Truncate(renewalSlotWidth)}
+	slot := renewalSlot{lease.session.Token().Store, lease.ttl, dueTime - dueTime%bootclock.Time(renewalSlotWidth)}
 	group := s.groups[slot]
 	if group == nil {
 		group = &renewalGroup{leases: map[*Lease]struct{}{}}
-		group.timer = time.AfterFunc(time.Until(s.origin.Add(slot.dueTime)), func() {
+		group.timer = bootclock.AfterFunc(slot.dueTime, func() {
 			for leases := range slices.Chunk(s.takeLeases(slot), wire.MaxRenewLeases) {
 				go renewTogether(leases)
 			}
@@ -82,13 +81,14 @@ func (s *renewalSchedule) takeLeases(slot renewalSlot) []*Lease {
 
 // renewTogether renews leases of one slot in one request. Each lease that this does not renew continues alone, and so gets its own error.
 func renewTogether(leases []*Lease) {
-	first := slices.MinFunc(leases, func(a, b *Lease) int { return a.validUntil.Load().Compare(*b.validUntil.Load()) })
+	first := slices.MinFunc(leases, func(a, b *Lease) int { return cmp.Compare(a.getDeadline(), b.getDeadline()) })
 	if len(leases) == 1 {
 		first.renewOnce()
 		return
 	}
-	ctx, cancel := context.WithDeadline(first.session.client.lifetime, *first.validUntil.Load())
+	ctx, cancel := bootclock.WithDeadline(first.session.client.lifetime, first.getDeadline())
 	defer cancel()
+	origin := bootclock.ReadOrigin()
 	reply, sentAt, err := first.session.core.RenewLeases(ctx, func() (ids []LeaseID) {
 		leases = slices.DeleteFunc(leases, func(lease *Lease) bool { return lease.lifetime.Err() != nil })
 		for _, lease := range leases {
@@ -98,7 +98,7 @@ func renewTogether(leases []*Lease) {
 	})
 	for index, lease := range leases {
 		if err == nil && reply.TTLs[index] > 0 {
-			lease.scheduleRenewal(sentAt)
+			lease.scheduleRenewal(origin.Convert(sentAt))
 		} else {
 			go lease.renewOnce()
 		}

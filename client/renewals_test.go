@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/bootclock"
 )
 
 func TestLeasesShareRenewalsAndEndSeparately(t *testing.T) {
@@ -30,7 +31,7 @@ func TestLeasesShareRenewalsAndEndSeparately(t *testing.T) {
 	session := dialSession(t, broker)
 	_, err := session.Put(newContext(t, testTimeout), "key", nil)
 	expectError(t, err, nil)
-	leases, startTime := map[LeaseID]*Lease{}, time.Now()
+	leases, startTime := map[LeaseID]*Lease{}, bootclock.Now()
 	for id := LeaseID(1); id <= leaseCount; id++ {
 		leases[id] = session.startLease(id, time.Hour, startTime)
 	}
@@ -53,7 +54,7 @@ func TestLeasesShareRenewalsAndEndSeparately(t *testing.T) {
 	if requests := getRequests[*wire.Renew](broker); len(requests) != 2 || len(requests[0].Leases) != leaseCount-1 || slices.Contains(requests[0].Leases, closedID) {
 		t.Fatalf("the broker got %d renewals, expected one of every open lease and one of the expired lease", len(requests))
 	}
-	if !leases[leaseCount].validUntil.Load().After(startTime.Add(time.Hour)) {
+	if leases[leaseCount].getDeadline() <= startTime.Add(time.Hour) {
 		t.Error("the shared renewal did not extend a lease")
 	}
 	isDenied.Store(true)

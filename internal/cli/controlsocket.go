@@ -4,9 +4,8 @@ import (
 	"encoding/binary"
 	"os"
 	"syscall"
-	"time"
 
-	"golang.org/x/sys/unix"
+	"holloway.example/rootcast/internal/platform/bootclock"
 )
 
 // controlSocket connects "lease run" with its supervisor. Send errors are dropped: they mean that the peer has exited.
@@ -15,28 +14,22 @@ type controlSocket struct{ file *os.File }
 // controlCommand is a signal for the supervisor to act on or, if Signal is 0, the lease's new deadline.
 type controlCommand struct {
 	Signal int64
-	// Deadline is a reading of CLOCK_MONOTONIC, so that a delay of the command does not move it.
-	Deadline time.Duration
-}
-
-func readMonotonicClock() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now)
-	return time.Duration(now.Nano())
+	// Deadline is absolute, so that a delay of the command does not move it.
+	Deadline bootclock.Time
 }
 
 func (s controlSocket) sendSignal(number syscall.Signal) {
 	_ = binary.Write(s.file, binary.NativeEndian, controlCommand{Signal: int64(number)})
 }
 
-func (s controlSocket) sendDeadline(deadline time.Time) {
-	_ = binary.Write(s.file, binary.NativeEndian, controlCommand{Deadline: readMonotonicClock() + time.Until(deadline)})
+func (s controlSocket) sendDeadline(deadline bootclock.Time) {
+	_ = binary.Write(s.file, binary.NativeEndian, controlCommand{Deadline: deadline})
 }
 
-func (s controlSocket) receiveCommand() (number syscall.Signal, deadline time.Time, err error) {
+func (s controlSocket) receiveCommand() (number syscall.Signal, deadline bootclock.Time, err error) {
 	var command controlCommand
 	err = binary.Read(s.file, binary.NativeEndian, &command)
-	return syscall.Signal(command.Signal), time.Now().Add(command.Deadline - readMonotonicClock()), err
+	return syscall.Signal(command.Signal), command.Deadline, err
 }
 
 // sendExpiry tells "lease run" that the deadline passed before the program's processes had ended.

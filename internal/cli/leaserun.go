@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holloway.example/rootcast/internal/platform/bootclock"
 	"holloway.example/rootcast/internal/platform/proctree"
 )
 
@@ -102,7 +103,7 @@ func runWithLease(command *cobra.Command, argv, environment []string, lease *pro
 	}
 	defer control.close()
 	termination := newTermination()
-	setDeadline := func(deadline time.Time) {
+	setDeadline := func(deadline bootclock.Time) {
 		termination.setDeadline(deadline)
 		control.sendDeadline(deadline)
 	}
@@ -110,7 +111,7 @@ func runWithLease(command *cobra.Command, argv, environment []string, lease *pro
 	// The supervisor may be stopped. It is continued for each signal, and killed with the rest if it misses the time for SIGKILL.
 	forwardSignal := func(number syscall.Signal) {
 		if number == syscall.SIGINT || number == syscall.SIGHUP {
-			termination.start(time.Now().Add(terminationTimeout))
+			termination.start(bootclock.Now().Add(terminationTimeout))
 		}
 		tree.SignalPrograms(syscall.SIGCONT)
 		control.sendSignal(number)
@@ -139,11 +140,11 @@ func runWithLease(command *cobra.Command, argv, environment []string, lease *pro
 				time.AfterFunc(gracePeriod-terminationTimeout, func() { forwardSignal(syscall.SIGINT) })
 			}
 		case exit := <-exited:
-			termination.start(time.Now())
+			termination.start(bootclock.Now())
 			tree.Terminate(termination.killed, nil)
 			stopRenewing()
 			leaseErr := <-leaseErrors
-			if leaseErr == nil && (control.receiveExpiry() || time.Until(lease.deadline) <= 0) {
+			if leaseErr == nil && (control.receiveExpiry() || bootclock.Until(lease.deadline) <= 0) {
 				leaseErr = lease.describeUnconfirmed()
 			}
 			return cmp.Or(leaseErr, convertSupervisorExit(exit, argv[0]), command.Context().Err())

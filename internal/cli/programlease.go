@@ -3,12 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/platform/bootclock"
 )
 
 const (
@@ -27,7 +27,7 @@ type programLease struct {
 	// ttl is the store's TTL less leaseMargin.
 	ttl time.Duration
 	// deadline is ttl after the last successful grant or renewal was sent.
-	deadline time.Time
+	deadline bootclock.Time
 	// lock is the lock of the command "lock", or nil. Its key can end while the lease goes on.
 	lock *client.Lock
 }
@@ -37,7 +37,7 @@ func grantProgramLease(ctx context.Context, session *client.Session, ttl time.Du
 		return nil, fmt.Errorf("--ttl is %s: expected %s to %s", ttl, client.MinLeaseTTL, client.MaxTTL)
 	}
 	ttl = min(ttl, client.MaxTTL-leaseMargin)
-	lease := &programLease{session: session, ttl: ttl, deadline: time.Now().Add(ttl)}
+	lease := &programLease{session: session, ttl: ttl, deadline: bootclock.Now().Add(ttl)}
 	var err error
 	lease.Lease, err = session.GrantLease(ctx, ttl+leaseMargin)
 	return lease, err
@@ -58,7 +58,7 @@ func (l *programLease) replaceLease(ctx context.Context) error {
 // takeOverRenewals closes the Lease, and makes deadline recent enough to start a program.
 func (l *programLease) takeOverRenewals(ctx context.Context, timeout time.Duration) error {
 	l.Close()
-	if l.getRenewalDelay() > 0 {
+	if bootclock.Now() < l.getRenewalTime() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -66,13 +66,13 @@ func (l *programLease) takeOverRenewals(ctx context.Context, timeout time.Durati
 	return l.renewOnce(ctx)
 }
 
-// getRenewalDelay leaves two thirds of ttl for the retries of a renewal. The jitter spreads the renewals of a job's leases.
-func (l *programLease) getRenewalDelay() time.Duration {
-	return time.Until(l.deadline) - l.ttl*2/3 - rand.N(l.ttl/48)
+// getRenewalTime leaves two thirds of ttl for the retries of a renewal. The jitter spreads the renewals of a job's leases.
+func (l *programLease) getRenewalTime() bootclock.Time {
+	return l.deadline.Add(-l.ttl*2/3 - rand.N(l.ttl/48))
 }
 
 func (l *programLease) renewOnce(ctx context.Context) error {
-	deadline := time.Now().Add(l.ttl)
+	deadline := bootclock.Now().Add(l.ttl)
 	resumed, err := l.session.ResumeLease(ctx, l.ID())
 	if err != nil {
 		return err
@@ -89,7 +89,7 @@ func (l *programLease) renewOnce(ctx context.Context) error {
 }
 
 // keepAlive renews the lease, and passes each new deadline to onDeadline. It returns nil when ctx ends, or an error once the lease or its lock may be lost.
-func (l *programLease) keepAlive(ctx context.Context, onDeadline func(time.Time)) error {
+func (l *programLease) keepAlive(ctx context.Context, onDeadline func(bootclock.Time)) error {
 	ctx, stopWatch := context.WithCancel(ctx)
 	defer stopWatch()
 	if l.lock == nil {
@@ -108,14 +108,14 @@ func (l *programLease) keepAlive(ctx context.Context, onDeadline func(time.Time)
 	return <-watchErrors
 }
 
-func (l *programLease) renewRepeatedly(ctx context.Context, onDeadline func(time.Time)) error {
+func (l *programLease) renewRepeatedly(ctx context.Context, onDeadline func(bootclock.Time)) error {
 	for {
-		select {
-		case <-ctx.Done():
+		renewalDue, stopTimer := bootclock.WithDeadline(ctx, l.getRenewalTime())
+		<-renewalDue.Done()
+		if stopTimer(); ctx.Err() != nil {
 			return nil
-		case <-time.After(l.getRenewalDelay()):
 		}
-		renewalContext, cancel := context.WithDeadline(ctx, l.deadline)
+		renewalContext, cancel := bootclock.WithDeadline(ctx, l.deadline)
 		err := l.renewOnce(renewalContext)
 		cancel()
 		switch {
@@ -141,26 +141,28 @@ type termination struct {
 	terminate, kill    context.CancelFunc
 	// isExpired means that a deadline has passed.
 	isExpired atomic.Bool
-	timer     *time.Timer
+	timer     *bootclock.Timer
 }
 
 func newTermination() *termination {
-	t := &termination{timer: time.NewTimer(math.MaxInt64)}
+	t := new(termination)
 	t.killed, t.kill = context.WithCancel(context.Background())
 	t.terminated, t.terminate = context.WithCancel(t.killed)
 	return t
 }
 
 // start calls terminate now, and kill terminationTimeout after startTime.
-func (t *termination) start(startTime time.Time) {
+func (t *termination) start(startTime bootclock.Time) {
 	t.terminate()
-	time.AfterFunc(time.Until(startTime)+terminationTimeout, t.kill)
+	bootclock.AfterFunc(startTime.Add(terminationTimeout), t.kill)
 }
 
 // setDeadline replaces the time at which the termination starts by itself. Calls must not be concurrent.
-func (t *termination) setDeadline(deadline time.Time) {
-	t.timer.Stop()
-	t.timer = time.AfterFunc(time.Until(deadline), func() {
+func (t *termination) setDeadline(deadline bootclock.Time) {
+	if t.timer != nil {
+		t.timer.Stop()
+	}
+	t.timer = bootclock.AfterFunc(deadline, func() {
 		t.isExpired.Store(true)
 		t.start(deadline)
 	})

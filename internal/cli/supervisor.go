@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"holloway.example/rootcast/internal/platform/bootclock"
 	"holloway.example/rootcast/internal/platform/proctree"
 )
 
@@ -67,7 +68,7 @@ func superviseProgram(argv []string, control controlSocket) (exit proctree.Exit,
 		return exit, err
 	}
 	_, deadline, err := control.receiveCommand()
-	if err != nil || time.Until(deadline) <= 0 {
+	if err != nil || bootclock.Until(deadline) <= 0 {
 		return exit, errors.Join(err, fmt.Errorf("program %q was not started, because it may have no lease", argv[0]))
 	}
 	watchdog, err := tree.NewWatchdog()
@@ -77,7 +78,7 @@ func superviseProgram(argv []string, control controlSocket) (exit proctree.Exit,
 	termination := newTermination()
 	// A supervisor that is running ends the tree more completely than the watchdog.
 	defer context.AfterFunc(termination.killed, watchdog.Stop)()
-	setDeadline := func(deadline time.Time) {
+	setDeadline := func(deadline bootclock.Time) {
 		watchdog.SetDeadline(deadline.Add(watchdogDelay))
 		termination.setDeadline(deadline)
 	}
@@ -121,11 +122,11 @@ func superviseProgram(argv []string, control controlSocket) (exit proctree.Exit,
 }
 
 // applyCommands returns when "lease run" has ended.
-func applyCommands(control controlSocket, tree *proctree.Tree, termination *termination, setDeadline func(time.Time), isPreempted *atomic.Bool) {
+func applyCommands(control controlSocket, tree *proctree.Tree, termination *termination, setDeadline func(bootclock.Time), isPreempted *atomic.Bool) {
 	for {
 		number, deadline, err := control.receiveCommand()
 		if err != nil {
-			termination.start(time.Now())
+			termination.start(bootclock.Now())
 			return
 		}
 		switch number {
@@ -137,7 +138,7 @@ func applyCommands(control controlSocket, tree *proctree.Tree, termination *term
 			isPreempted.Store(true)
 			termination.terminate()
 		default:
-			termination.start(time.Now())
+			termination.start(bootclock.Now())
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"holloway.example/rootcast/internal/platform/bootclock"
 )
 
 // A scheduler that suspends a job sends SIGTSTP, and SIGSTOP a little later: Slurm after 2 s. The tree is guarded meanwhile.
@@ -69,13 +71,13 @@ func isLowOnDescriptors(guardCount int) bool {
 }
 
 // SetDeadline replaces the deadline.
-func (w *Watchdog) SetDeadline(deadline time.Time) { w.setTimer(max(time.Until(deadline), 1)) }
+func (w *Watchdog) SetDeadline(deadline bootclock.Time) { w.setTimer(max(deadline, 1)) }
 
 // Stop removes the deadline.
 func (w *Watchdog) Stop() { w.setTimer(0) }
 
-func (w *Watchdog) setTimer(delay time.Duration) {
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+func (w *Watchdog) setTimer(deadline bootclock.Time) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(deadline))}
 	// The call fails only for an invalid argument.
-	_, _, _ = unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(w.timerID), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	_, _, _ = unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(w.timerID), unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }

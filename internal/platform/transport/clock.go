@@ -1,12 +1,11 @@
 package transport
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"holloway.example/rootcast/internal/platform/bootclock"
 )
 
 // maxClockDrift is the change between the wall and the monotonic clock that counts as a possible suspension.
@@ -58,10 +57,4 @@ func (c *bootClock) measureOffset(drift time.Duration) {
 	c.drift.Store(int64(drift))
 }
 
-func readBootTime() time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(fmt.Errorf("read CLOCK_BOOTTIME, which every supported kernel has: %w", err))
-	}
-	return time.Duration(now.Nano())
-}
+func readBootTime() time.Duration { return time.Duration(bootclock.Now()) }
