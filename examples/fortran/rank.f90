@@ -78,9 +78,11 @@ module rootcast
 
 contains
 
-  ! Returns the bytes of text without its trailing blanks, and without a copy.
+  ! Returns the bytes of text without its trailing blanks, and without a copy. text must be a variable with the target
+  ! attribute, and keep its value while the bytes are in use. intent(inout) makes the compiler refuse an expression,
+  ! whose temporary is freed before that.
   type(rootcast_bytes) function wrap_text(text)
-    character(*), intent(in), target :: text
+    character(*), intent(inout), target :: text
     wrap_text = rootcast_bytes(c_loc(text), len_trim(text))
   end function
 
