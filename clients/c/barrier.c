@@ -8,9 +8,12 @@
 // One rank's wait for one round.
 struct barrier {
   struct call *call;
+  struct round_call *round_call;
+  round_access access;
+  bool is_resolved; // the call's result is the round's outcome
   rootcast_bytes name, printed_name;
   int rank, size;
-  // ticket is zero until the session has the round, and position is then that of its struct round.
+  // These are a joined_round, and the ticket of a call that resumes none.
   uint64_t position, ticket, new_ticket;
   bool is_since;
   uint64_t outcome, version, round_size;
@@ -22,67 +25,20 @@ struct barrier {
   uint32_t missing_count, listed_count, missing_ranks[ROOTCAST_MAX_MISSING_RANKS];
 };
 
-// Returns the link to the barrier's unresolved round, or the list's last link. A forked
-// child does not resume its parent's calls. The caller holds state_mutex.
-static struct round **find_round(const struct barrier *barrier, size_t *index) {
-  pid_t process = getpid();
-  struct round **link = &barrier->call->session->rounds;
-  for (*index = 0; *link; link = &(*link)->next, ++*index) {
-    const struct round *round = *link;
-    if (round->rank == barrier->rank && round->process == process &&
-        compare_bytes((rootcast_bytes){round->name, round->name_size}, barrier->name) == 0)
-      break;
-  }
-  return link;
+static void try_acquire_round(struct barrier *barrier) {
+  struct joined_round joined = {0};
+  barrier->access = acquire_round(barrier->round_call, &joined);
+  barrier->position = joined.position;
+  barrier->ticket = joined.ticket;
+  barrier->is_since = joined.is_since;
 }
 
-static void load_round(struct barrier *barrier) {
-  size_t index;
-  pthread_mutex_lock(&state_mutex);
-  const struct round *round = *find_round(barrier, &index);
-  if (round) {
-    barrier->position = round->position;
-    barrier->ticket = round->ticket;
-    barrier->is_since = round->is_since;
-  }
-  pthread_mutex_unlock(&state_mutex);
-}
-
-// Joins the round at position, unless a concurrent call of the same rank has joined another since load_round.
-static rootcast_status keep_round(struct barrier *barrier, uint64_t position, bool is_since) {
-  size_t index;
-  uint64_t ticket = barrier->ticket != 0 ? barrier->ticket : barrier->new_ticket;
-  pthread_mutex_lock(&state_mutex);
-  struct round **link = find_round(barrier, &index);
-  if (!*link && index < MAX_UNRESOLVED_ROUNDS) {
-    *link = allocate_zeroed(sizeof **link + barrier->name.size);
-    **link = (struct round){.process = getpid(), .rank = barrier->rank, .name_size = barrier->name.size};
-    memcpy((*link)->name, barrier->name.data, barrier->name.size);
-  }
-  struct round *round = *link;
-  if (round && (round->ticket == 0 || (round->position == barrier->position && round->ticket == barrier->ticket &&
-                                       round->is_since == barrier->is_since))) {
-    round->position = position;
-    round->ticket = ticket;
-    round->is_since = is_since;
-  }
-  bool is_shared = round && !round->is_since && !is_since;
-  barrier->position = is_shared ? round->position : position;
-  barrier->ticket = is_shared ? round->ticket : ticket;
+// Joins the round at position, which the rank's next call resumes unless this one resolves it.
+static void keep_round(struct barrier *barrier, uint64_t position, bool is_since) {
+  if (barrier->ticket == 0) barrier->ticket = barrier->new_ticket;
+  barrier->position = position;
   barrier->is_since = is_since;
-  pthread_mutex_unlock(&state_mutex);
-  return check_limit("count of the session's unresolved barrier rounds", index + 1, MAX_UNRESOLVED_ROUNDS);
-}
-
-static void forget_round(const struct barrier *barrier) {
-  size_t index;
-  pthread_mutex_lock(&state_mutex);
-  struct round **link = find_round(barrier, &index), *round = *link;
-  if (round && round->ticket == barrier->ticket) {
-    *link = round->next;
-    free(round);
-  }
-  pthread_mutex_unlock(&state_mutex);
+  barrier->is_resolved = false;
 }
 
 static void take_missing_ranks(struct decoder *reply, struct barrier *barrier) {
@@ -182,8 +138,10 @@ static rootcast_status abort_wait(const struct barrier *barrier) {
   return ROOTCAST_BARRIER_ABORTED;
 }
 
-static rootcast_status resolve_round(const struct barrier *barrier) {
-  forget_round(barrier);
+static rootcast_status resolve_round(struct barrier *barrier) {
+  // A rank with another size has not counted, so its next call is a first call.
+  barrier->is_resolved = barrier->outcome != BARRIER_SIZE_MISMATCH;
+  if (!barrier->is_resolved) barrier->ticket = 0;
   switch (barrier->outcome) {
   case BARRIER_RELEASED: return ROOTCAST_OK;
   case BARRIER_DELETED: return abort_barrier(barrier, "was deleted");
@@ -196,7 +154,7 @@ static rootcast_status resolve_round(const struct barrier *barrier) {
 
 uint64_t compute_merge_group(const struct barrier *barrier, const struct connection *connection) {
   uint64_t group = connection->merger_id;
-  if (group == 0 || barrier->ticket != 0) return 0;
+  if (group == 0 || barrier->ticket != 0 || barrier->access != ROUND_ACQUIRED) return 0;
   for (size_t index = 0; index < barrier->name.size; index++)
     group = (group ^ (unsigned char)barrier->name.data[index]) * UINT64_C(0x100000001b3);
   return group;
@@ -219,7 +177,30 @@ void take_fence_arrival(struct decoder *reply, struct barrier *barrier, bool is_
 
 void resume_fence_arrival(struct barrier *barrier) {
   barrier->has_fence_reply = false;
-  keep_round(barrier, barrier->since_version, true); // pass_barrier reports a full list
+  keep_round(barrier, barrier->since_version, true);
+}
+
+static void schedule_first_query(struct barrier *barrier) {
+  int64_t deadline = barrier->call->deadline;
+  barrier->query_time = deadline - MIN((deadline - read_clock()) / 2, MAX_QUERY_MARGIN);
+}
+
+// Waits while another call of the rank has acquired the round.
+static rootcast_status await_round_access(struct barrier *barrier) {
+  if (barrier->access != ROUND_BUSY) return ROOTCAST_OK;
+  struct call *call = barrier->call;
+  record_failure(call, set_error(ROOTCAST_NOT_FRESH, "another call of rank %d waits for the round", barrier->rank));
+  schedule_first_query(barrier);
+  for (int64_t backoff = 0; barrier->access == ROUND_BUSY; try_acquire_round(barrier)) {
+    if (has_call_ended(call)) {
+      rootcast_status status = describe_call_end(call);
+      return rootcast_is_retryable(status) ? abort_wait(barrier) : status;
+    }
+    if (read_clock() >= barrier->query_time) query_missing_ranks(barrier, NULL);
+    sleep_before_retry(call, &backoff);
+  }
+  barrier->query_count = 0;
+  return ROOTCAST_OK;
 }
 
 // Continues until the round has an outcome. store is that of the fence's reply, if there is one.
@@ -233,57 +214,85 @@ static rootcast_status pass_barrier(struct barrier *barrier, uint64_t store, roo
     if (!barrier->has_fence_reply) RETURN_IF_ERROR(confirm_barrier(barrier, &position));
     call->session->is_established = true;
     if (barrier->outcome == BARRIER_FORGOTTEN) return resolve_round(barrier);
-    RETURN_IF_ERROR(keep_round(barrier, position, false));
-    barrier->query_time = call->deadline - MIN((call->deadline - read_clock()) / 2, MAX_QUERY_MARGIN);
+    keep_round(barrier, position, false);
+    schedule_first_query(barrier);
     while (start_attempt(&request)) send_arrival(&request, barrier);
     if (rootcast_is_retryable(request.status)) return abort_wait(barrier);
     RETURN_IF_ERROR(request.status);
   }
   RETURN_IF_ERROR(resolve_round(barrier));
-  if (token) *token = request.token;
+  *token = request.token;
   return ROOTCAST_OK;
 }
 
-static rootcast_status check_barrier(rootcast_bytes name, int rank, int size) {
-  RETURN_IF_ERROR(check_key("barrier name", name));
+static rootcast_status check_barrier(int rank, int size) {
   if (rank < 0 || rank >= size)
     return set_error(ROOTCAST_INVALID_ARGUMENT, "barrier rank %d is not in the range [0, size %d)", rank, size);
   return check_limit("barrier size", size, MAX_BARRIER_SIZE);
 }
 
-static void start_barrier(struct barrier *barrier, struct call *call, rootcast_bytes name, int rank, int size) {
-  *barrier = (struct barrier){
-      .call = call, .name = name, .printed_name = name, .rank = rank, .size = size, .new_ticket = draw_below(MAX_TICKET) + 1};
-  load_round(barrier);
+// name is the barrier's name in the store.
+static void reset_barrier(struct barrier *barrier, struct call *call, struct round_call *round_call, rootcast_bytes name,
+                          int size) {
+  *barrier = (struct barrier){.call = call,
+                              .round_call = round_call,
+                              .name = name,
+                              .printed_name = round_call->name,
+                              .rank = round_call->rank,
+                              .size = size,
+                              .new_ticket = draw_below(MAX_TICKET) + 1};
+}
+
+// Passes the state of the round to the session. Returns the round's outcome if the call has one, or else the status of result.
+static rootcast_status finish_barrier(const struct barrier *barrier, struct round_outcome result) {
+  if (barrier->is_resolved) {
+    end_round(barrier->round_call, result);
+  } else if (barrier->access == ROUND_ACQUIRED) {
+    release_round(barrier->round_call, (struct joined_round){barrier->position, barrier->ticket, barrier->is_since});
+  }
+  return barrier->is_resolved || result.status == ROOTCAST_OK ? read_outcome(barrier->round_call) : result.status;
 }
 
 static rootcast_status commit_before_barrier(struct barrier *barrier, rootcast_txn txn, rootcast_token *written) {
   rootcast_status status = run_fence_commit(barrier->call, txn, barrier, written);
   // A broker lets only the rank of an applied part arrive.
-  if (status != ROOTCAST_OK && status != ROOTCAST_OUTCOME_UNKNOWN && barrier->ticket == barrier->new_ticket)
-    forget_round(barrier);
+  if (status != ROOTCAST_OK && status != ROOTCAST_OUTCOME_UNKNOWN && barrier->ticket == barrier->new_ticket) barrier->ticket = 0;
+  return status;
+}
+
+rootcast_status run_fence(struct round_call *round_call, int size, rootcast_txn txn, const rootcast_options *options) {
+  struct call call;
+  RETURN_IF_ERROR(start_call(&call, round_call->session, options));
+  RETURN_IF_ERROR(check_barrier(round_call->rank, size));
+  bool has_writes = txn.operation_count > 0;
+  if (has_writes) RETURN_IF_ERROR(check_txn(txn));
+  struct barrier barrier;
+  reset_barrier(&barrier, &call, round_call, round_call->name, size);
+  try_acquire_round(&barrier);
+  rootcast_token written = {0};
+  struct round_outcome result = {.status = has_writes ? commit_before_barrier(&barrier, txn, &written) : ROOTCAST_OK};
+  if (result.status != ROOTCAST_OK) return finish_barrier(&barrier, result);
+  result.status = await_round_access(&barrier);
+  if (result.status == ROOTCAST_OK && barrier.access == ROUND_ACQUIRED)
+    result.status = pass_barrier(&barrier, written.store, &result.token);
+  rootcast_status status = finish_barrier(&barrier, result);
+  if (status == ROOTCAST_OK || !has_writes) return status;
+  if (rootcast_is_retryable(status)) status = abort_wait(&barrier); // a repeated call would write again
+  extend_error("; the fence's writes were applied");
+  last_error.are_writes_applied = true;
   return status;
 }
 
 rootcast_status rootcast_fence(rootcast_session *session, rootcast_bytes name, int rank, int size,
                                const rootcast_operation *operations, size_t operation_count, const rootcast_options *options,
                                rootcast_token *token) {
-  struct call call;
-  RETURN_IF_ERROR(start_call(&call, session, options));
-  RETURN_IF_ERROR(check_barrier(name, rank, size));
-  struct barrier barrier;
-  start_barrier(&barrier, &call, name, rank, size);
-  if (operation_count == 0) return pass_barrier(&barrier, 0, token);
-
-  rootcast_token written = {0};
-  rootcast_txn txn = {.operations = operations, .operation_count = operation_count};
-  RETURN_IF_ERROR(check_txn(txn));
-  RETURN_IF_ERROR(commit_before_barrier(&barrier, txn, &written));
-  rootcast_status status = pass_barrier(&barrier, written.store, token);
-  if (status == ROOTCAST_OK) return status;
-  if (rootcast_is_retryable(status)) status = abort_wait(&barrier); // a repeated call would write again
-  extend_error("; the fence's writes were applied");
-  last_error.are_writes_applied = true;
+  struct round_call call;
+  RETURN_IF_ERROR(open_round_call(session, name, rank, false, &call));
+  rootcast_status status =
+      run_fence(&call, size, (rootcast_txn){.operations = operations, .operation_count = operation_count}, options);
+  acknowledge_outcome(&call);
+  if (status == ROOTCAST_OK && token) *token = call.outcome->token;
+  close_round_call(&call);
   return status;
 }
 
@@ -305,6 +314,7 @@ static rootcast_status contribute_value(struct barrier *barrier, char *key, root
                               .value = value};
     rootcast_status status = commit_before_barrier(barrier, (rootcast_txn){.operations = &put, .operation_count = 1}, &written);
     if (status == ROOTCAST_OUTCOME_UNKNOWN) {
+      if (barrier->call->is_canceled || barrier->call->session->client->is_closed) return describe_call_end(barrier->call);
       char reason[sizeof last_error.message];
       strcpy(reason, last_error.message);
       abort_barrier(barrier, "may lack the value");
@@ -329,16 +339,20 @@ static rootcast_status check_gathered_keys(const struct barrier *barrier, const 
                    quote_bytes(barrier->name).text);
 }
 
+static rootcast_status report_other_value(const struct barrier *barrier) {
+  struct barrier complete = {.printed_name = barrier->printed_name};
+  abort_barrier(&complete, "completed with the value of another call");
+  extend_error(" of rank %d", barrier->rank);
+  return ROOTCAST_BARRIER_ABORTED;
+}
+
 // Checks that the value of barrier's rank is from this call, or from one that it resumes, or is equal.
 static rootcast_status check_own_value(const struct barrier *barrier, const struct items *items, rootcast_bytes value) {
   if (items->count == 0) return ROOTCAST_OK;
   const rootcast_entry *own = &items->elements[barrier->rank].entry;
   uint64_t ticket = strtoull(own->key.data + barrier->name.size + 1, NULL, 16) & MAX_TICKET;
   if (ticket == barrier->ticket || ticket == barrier->new_ticket || compare_bytes(own->value, value) == 0) return ROOTCAST_OK;
-  struct barrier complete = {.printed_name = barrier->printed_name};
-  abort_barrier(&complete, "completed with the value of another call");
-  extend_error(" of rank %d", barrier->rank);
-  return ROOTCAST_BARRIER_ABORTED;
+  return report_other_value(barrier);
 }
 
 // Replaces version, whose snapshot has expired, by one that has the round's values, or by zero if the round had none.
@@ -414,12 +428,24 @@ static rootcast_status read_gathered_values(struct barrier *barrier, rootcast_by
   return finish_read(call, freshness, status, &items, result);
 }
 
-rootcast_status rootcast_allgather(rootcast_session *session, rootcast_bytes name, int rank, int size, rootcast_bytes value,
-                                   const rootcast_options *options, rootcast_result *result) {
+// Repeats the round while the store loses one of its values.
+static rootcast_status gather_values(struct barrier *barrier, char *key, rootcast_bytes value, struct round_outcome *result) {
+  for (;;) {
+    RETURN_IF_ERROR(contribute_value(barrier, key, value, &result->token));
+    RETURN_IF_ERROR(read_gathered_values(barrier, value, result->token, &result->values));
+    if (result->values.entry_count > 0) return ROOTCAST_OK;
+    rootcast_free_result(&result->values);
+    reset_barrier(barrier, barrier->call, barrier->round_call, barrier->name, barrier->size);
+    barrier->access = ROUND_ACQUIRED;
+  }
+}
+
+rootcast_status run_allgather(struct round_call *round_call, int size, rootcast_bytes value, const rootcast_options *options) {
   struct call call;
-  RETURN_IF_ERROR(start_read(&call, session, options, result));
-  RETURN_IF_ERROR(check_barrier(name, rank, size));
+  RETURN_IF_ERROR(start_call(&call, round_call->session, options));
+  RETURN_IF_ERROR(check_barrier(round_call->rank, size));
   RETURN_IF_ERROR(check_bytes("value", value, MAX_VALUE_BYTES));
+  rootcast_bytes name = round_call->name;
   size_t suffix_size = strlen(GATHER_SUFFIX);
   RETURN_IF_ERROR(check_limit("allgather name size in bytes", name.size, MAX_KEY_BYTES - suffix_size - GATHER_KEY_SUFFIX_BYTES));
   if (memmem(name.data, name.size, GATHER_SUFFIX, suffix_size))
@@ -428,14 +454,33 @@ rootcast_status rootcast_allgather(rootcast_session *session, rootcast_bytes nam
   char key[MAX_KEY_BYTES + 1];
   memcpy(key, name.data, name.size);
   memcpy(key + name.size, GATHER_SUFFIX "/", suffix_size + 1);
-  while (result->entry_count == 0) {
-    rootcast_free_result(result);
-    struct barrier barrier;
-    start_barrier(&barrier, &call, (rootcast_bytes){key, name.size + suffix_size}, rank, size);
-    barrier.printed_name = name;
-    rootcast_token token;
-    RETURN_IF_ERROR(contribute_value(&barrier, key, value, &token));
-    RETURN_IF_ERROR(read_gathered_values(&barrier, value, token, result));
-  }
+  struct barrier barrier;
+  reset_barrier(&barrier, &call, round_call, (rootcast_bytes){key, name.size + suffix_size}, size);
+  try_acquire_round(&barrier);
+  bool is_concurrent = barrier.access == ROUND_BUSY;
+  struct round_outcome result = {.status = await_round_access(&barrier)};
+  if (result.status == ROOTCAST_OK && barrier.access == ROUND_ACQUIRED)
+    result.status = gather_values(&barrier, key, value, &result);
+  RETURN_IF_ERROR(finish_barrier(&barrier, result));
+  if (barrier.access == ROUND_ACQUIRED) return ROOTCAST_OK;
+  // The values are from another call of the session, which this one resumes unless they overlapped.
+  const rootcast_result *values = &round_call->outcome->values;
+  if (values->entry_count != (size_t)size)
+    return set_error(ROOTCAST_INVALID_ARGUMENT, "allgather %s completed with size %zu, and rank %d resumed it with size %d",
+                     quote_bytes(name).text, values->entry_count, barrier.rank, size);
+  if (is_concurrent && compare_bytes(values->entries[barrier.rank].value, value) != 0) return report_other_value(&barrier);
   return ROOTCAST_OK;
+}
+
+rootcast_status rootcast_allgather(rootcast_session *session, rootcast_bytes name, int rank, int size, rootcast_bytes value,
+                                   const rootcast_options *options, rootcast_result *result) {
+  REQUIRE_POINTER(result);
+  *result = (rootcast_result){0};
+  struct round_call call;
+  RETURN_IF_ERROR(open_round_call(session, name, rank, true, &call));
+  rootcast_status status = run_allgather(&call, size, value, options);
+  acknowledge_outcome(&call);
+  if (status == ROOTCAST_OK) take_gathered_values(&call, result);
+  close_round_call(&call);
+  return status;
 }

@@ -1,8 +1,6 @@
 // Deadlines, retries and failover, by the rules of internal/client/retry.
 #include "internal.h"
 
-#include "bindings.h"
-
 #include <poll.h>
 
 _Thread_local int cancellation_descriptor = -1;
@@ -48,7 +46,7 @@ void record_failure(struct call *call, rootcast_status status) {
   strcpy(call->last_message, last_error.message);
 }
 
-static rootcast_status describe_call_end(const struct call *call) {
+rootcast_status describe_call_end(const struct call *call) {
   if (call->session->client->is_closed) return set_error(ROOTCAST_CLOSED, "the client was closed");
   if (call->is_canceled) return set_error(ROOTCAST_CANCELED, "should_cancel returned true");
   if (call->last_status == ROOTCAST_OK) return set_error(ROOTCAST_UNAVAILABLE, "the timeout passed before a request was sent");

@@ -1,10 +1,11 @@
-// Declarations that the library's files share. Times and durations are nanoseconds of CLOCK_MONOTONIC.
+// Declarations that the library's files share.
+// Times and durations are nanoseconds of CLOCK_BOOTTIME, which counts a suspension of the machine, as the store's leases do.
 #ifndef ROOTCAST_INTERNAL_H
 #define ROOTCAST_INTERNAL_H
 
 #define _GNU_SOURCE
+#include "bindings.h"
 #include "constants.h"
-#include "rootcast.h"
 
 #include <inttypes.h>
 #include <pthread.h>
@@ -42,6 +43,8 @@ void fill_random(void *memory, size_t size);
 // Returns a random number in [0, limit).
 int64_t draw_below(int64_t limit);
 int64_t read_clock(void);
+// Only for the deadline of a condition variable.
+int64_t read_monotonic_clock(void);
 struct timespec convert_to_timespec(int64_t time);
 
 // error.c
@@ -143,17 +146,6 @@ struct rootcast_client {
 
 // session.c
 
-// A barrier round that a rank joined, and whose outcome it has not learned.
-struct round {
-  struct round *next;
-  pid_t process;
-  int rank;
-  uint64_t position, ticket;
-  bool is_since; // position is the version of a wire.ResumeSince
-  size_t name_size;
-  char name[];
-};
-
 struct rootcast_session {
   rootcast_client *client;
   rootcast_token token; // store is set once, and version only grows
@@ -167,6 +159,27 @@ rootcast_status check_token(rootcast_token token);
 // Succeeds if token is zero or belongs to store.
 rootcast_status check_store(rootcast_token token, uint64_t store);
 rootcast_status advance_session(rootcast_session *session, rootcast_token token);
+
+// round.c
+
+// The round that a rank joined. ticket is zero if there is none.
+struct joined_round {
+  uint64_t position, ticket;
+  bool is_since; // position is the version of a wire.ResumeSince
+};
+
+typedef enum { ROUND_BUSY, ROUND_ACQUIRED, ROUND_ENDED } round_access;
+
+void free_rounds(rootcast_session *session);
+// With ROUND_ACQUIRED it sets joined, and release_round or end_round must follow.
+round_access acquire_round(const struct round_call *call, struct joined_round *joined);
+void release_round(const struct round_call *call, struct joined_round joined);
+// Takes the values of outcome, and copies last_error if it is a failure.
+void end_round(const struct round_call *call, struct round_outcome outcome);
+// Follows end_round or ROUND_ENDED. It sets call->outcome, and last_error if that is a failure.
+rootcast_status read_outcome(struct round_call *call);
+// Follows acknowledge_outcome. The caller frees result.
+void take_gathered_values(const struct round_call *call, rootcast_result *result);
 
 // call.c
 
@@ -219,6 +232,8 @@ struct request {
 
 rootcast_status start_call(struct call *call, rootcast_session *session, const rootcast_options *options);
 bool has_call_ended(const struct call *call);
+// Sets the error of a call that has ended.
+rootcast_status describe_call_end(const struct call *call);
 // Waits for events on socket, which may be -1, until a time or a signal. It runs should_cancel without an event, and every tick.
 void wait_for_events(struct call *call, int socket, short events, int64_t until);
 void sleep_before_retry(struct call *call, int64_t *backoff);

@@ -3,6 +3,9 @@
 
 #include <signal.h>
 
+// A condition variable's timeout omits a suspension of the machine. This bounds how late a renewal starts after one.
+#define MAX_SLEEP SECOND
+
 // The store expires a lease no sooner than ttl after a successful grant or renewal was sent.
 struct renewal {
   int64_t send_time, ttl;
@@ -76,6 +79,7 @@ static void update_status(rootcast_lease *lease, rootcast_status status) {
 }
 
 void abandon_lease(rootcast_lease *lease) {
+  if (rootcast_check_lease(lease) != ROOTCAST_OK) return;
   pthread_mutex_lock(&state_mutex);
   update_status(lease, set_error(ROOTCAST_LEASE_UNCONFIRMED,
                                  "lease %" PRIu64 " is no longer renewed, so that its key of a lock expires: %s", lease->id,
@@ -86,15 +90,23 @@ void abandon_lease(rootcast_lease *lease) {
 
 static bool is_lease_stopped(void *lease) { return ((rootcast_lease *)lease)->is_stopped; }
 
+// Returns false once the lease has failed. The caller holds state_mutex.
+static bool wait_for_renewal(rootcast_lease *lease, int64_t due_time) {
+  for (int64_t delay; lease->status == ROOTCAST_OK && (delay = due_time - read_clock()) > 0;) {
+    struct timespec wake_time = convert_to_timespec(read_monotonic_clock() + MIN(delay, MAX_SLEEP));
+    pthread_cond_timedwait(&lease->stop_condition, &state_mutex, &wake_time);
+  }
+  return lease->status == ROOTCAST_OK;
+}
+
 static void *run_renewals(void *argument) {
   rootcast_lease *lease = argument;
   pthread_mutex_lock(&state_mutex);
-  while (!lease->is_stopped && lease->status == ROOTCAST_OK) {
+  while (lease->status == ROOTCAST_OK) {
     struct renewal renewal = lease->renewal;
     // The jitter spreads the renewals of leases that were granted together.
     int64_t interval = renewal.ttl / RENEWALS_PER_TTL;
-    struct timespec due_time = convert_to_timespec(renewal.send_time + interval - draw_below(interval / 16));
-    if (pthread_cond_timedwait(&lease->stop_condition, &state_mutex, &due_time) == 0) continue;
+    if (!wait_for_renewal(lease, renewal.send_time + interval - draw_below(interval / 16))) break;
     pthread_mutex_unlock(&state_mutex);
     struct call call = {.session = lease->session,
                         .options = {.should_cancel = is_lease_stopped, .context = lease},
@@ -189,12 +201,21 @@ rootcast_status rootcast_check_lease(rootcast_lease *lease) {
   return status;
 }
 
+void rootcast_close_lease(rootcast_lease *lease) {
+  if (!lease || lease->process != getpid()) return;
+  pthread_mutex_lock(&state_mutex);
+  lease->is_stopped = true;
+  if (lease->status == ROOTCAST_OK) {
+    lease->status = ROOTCAST_CLOSED;
+    snprintf(lease->message, sizeof lease->message, "closed: lease %" PRIu64 " was closed", lease->id);
+  }
+  pthread_cond_signal(&lease->stop_condition);
+  pthread_mutex_unlock(&state_mutex);
+}
+
 void rootcast_free_lease(rootcast_lease *lease) {
   if (lease && lease->process == getpid()) {
-    pthread_mutex_lock(&state_mutex);
-    lease->is_stopped = true;
-    pthread_cond_signal(&lease->stop_condition);
-    pthread_mutex_unlock(&state_mutex);
+    rootcast_close_lease(lease);
     pthread_join(lease->thread, NULL);
     pthread_cond_destroy(&lease->stop_condition);
   }

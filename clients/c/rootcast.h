@@ -306,7 +306,10 @@ rootcast_status rootcast_revoke_lease(rootcast_session *session, uint64_t lease_
 uint64_t rootcast_get_lease_id(const rootcast_lease *lease);
 // Returns ROOTCAST_OK while the lease is renewed and cannot have expired. An error is permanent.
 rootcast_status rootcast_check_lease(rootcast_lease *lease);
-// Stops the renewals. The lease then expires, unless another process renews it.
+// Stops the renewals, and makes a rootcast_lock that waits with lease fail with ROOTCAST_CLOSED. The lease then expires,
+// unless another process renews it.
+void rootcast_close_lease(rootcast_lease *lease);
+// Closes and frees a lease that no other thread uses.
 void rootcast_free_lease(rootcast_lease *lease);
 
 // Locks

@@ -45,11 +45,7 @@ rootcast_session *rootcast_new_session(rootcast_client *client) {
 }
 
 void rootcast_free_session(rootcast_session *session) {
-  while (session && session->rounds) {
-    struct round *round = session->rounds;
-    session->rounds = round->next;
-    free(round);
-  }
+  if (session) free_rounds(session);
   free(session);
 }
 
@@ -72,7 +68,7 @@ rootcast_status advance_session(rootcast_session *session, rootcast_token token)
 
 // Keeps a token of another store from binding a new session, if a connection shows the broker's store.
 static rootcast_status check_connected_store(rootcast_client *client, rootcast_token token) {
-  struct connection *connection = take_idle_connection(&client->endpoints[client->preferred_index]);
+  struct connection *connection = take_idle_connection(&client->endpoints[atomic_load(&client->preferred_index)]);
   if (!connection) return ROOTCAST_OK;
   rootcast_status status = check_store(token, connection->store);
   if (status != ROOTCAST_OK && !is_connection_open(connection)) status = ROOTCAST_OK;

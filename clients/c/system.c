@@ -33,11 +33,15 @@ int64_t draw_below(int64_t limit) {
   return (int64_t)(number % (uint64_t)limit);
 }
 
-int64_t read_clock(void) {
+static int64_t read_system_clock(clockid_t clock) {
   struct timespec now;
-  clock_gettime(CLOCK_MONOTONIC, &now);
+  clock_gettime(clock, &now);
   return now.tv_sec * SECOND + now.tv_nsec;
 }
+
+int64_t read_clock(void) { return read_system_clock(CLOCK_BOOTTIME); }
+
+int64_t read_monotonic_clock(void) { return read_system_clock(CLOCK_MONOTONIC); }
 
 struct timespec convert_to_timespec(int64_t time) {
   return (struct timespec){time / SECOND, time % SECOND};

@@ -15,6 +15,7 @@
 #define WATCH "rootcast_watch"
 #define FOLLOWER "rootcast_follower"
 #define LEASE "rootcast_lease"
+#define ROUND_CALL "round_call"
 
 #define RUN_WITHOUT_GIL(statement) \
   do { \
@@ -46,9 +47,9 @@ static bool should_cancel_call(void *context) {
   return poll(&(struct pollfd){.fd = cancellation_descriptor, .events = POLLIN}, 1, 0) > 0;
 }
 
-static bool raise_error(rootcast_status status) {
-  if (status == ROOTCAST_OK) return false;
-  if (PyErr_Occurred()) return true;
+// Returns the exception for a failure of this thread's last call, or NULL if a signal handler has raised another.
+static PyObject *build_error(rootcast_status status) {
+  if (PyErr_Occurred()) return NULL;
   const rootcast_error *error = rootcast_get_error();
   // The details are copied before any Python code runs, which could make another call.
   PyObject *details = Py_BuildValue("(iyn(KK)Iy#i)", status, error->message, (Py_ssize_t)error->failed_condition,
@@ -56,11 +57,21 @@ static bool raise_error(rootcast_status status) {
                                     (Py_ssize_t)(error->listed_count * sizeof(uint32_t)), error->are_writes_applied);
   PyObject *module = details ? PyImport_ImportModule("rootcast._errors") : NULL;
   PyObject *exception = module ? PyObject_CallMethod(module, "build_error", "O", details) : NULL;
-  if (exception) PyErr_SetObject((PyObject *)Py_TYPE(exception), exception);
-  Py_XDECREF(exception);
   Py_XDECREF(module);
   Py_XDECREF(details);
-  return true;
+  return exception;
+}
+
+// Takes the reference to exception, which may be NULL, and returns NULL.
+static PyObject *raise_exception(PyObject *exception) {
+  if (exception) PyErr_SetObject((PyObject *)Py_TYPE(exception), exception);
+  Py_XDECREF(exception);
+  return NULL;
+}
+
+static bool raise_error(rootcast_status status) {
+  if (status != ROOTCAST_OK) raise_exception(build_error(status));
+  return status != ROOTCAST_OK;
 }
 
 // Arguments: converters for "O&"
@@ -108,6 +119,10 @@ static int convert_session(PyObject *object, rootcast_session **session) {
   return (*session = PyCapsule_GetPointer(object, SESSION)) != NULL;
 }
 
+static int convert_round_call(PyObject *object, struct round_call **call) {
+  return (*call = PyCapsule_GetPointer(object, ROUND_CALL)) != NULL;
+}
+
 static int convert_condition(PyObject *object, rootcast_condition *condition) {
   return PyArg_ParseTuple(object, "iO&O&O&", &condition->kind, convert_key, &condition->key, convert_key, &condition->value,
                           convert_uint64, &condition->version);
@@ -129,6 +144,10 @@ static void free_handle(PyObject *handle) {
   if (strcmp(name, WATCH) == 0) rootcast_free_watch(pointer);
   if (strcmp(name, FOLLOWER) == 0) rootcast_free_follower(pointer);
   if (strcmp(name, LEASE) == 0) RUN_WITHOUT_GIL(rootcast_free_lease(pointer));
+  if (strcmp(name, ROUND_CALL) == 0) {
+    close_round_call(pointer);
+    PyMem_Free(pointer);
+  }
   Py_XDECREF((PyObject *)PyCapsule_GetContext(handle));
 }
 
@@ -173,10 +192,15 @@ static PyObject *build_named_tuple(PyObject *type, PyObject *arguments) {
   return created;
 }
 
+static PyObject *build_named_token(PyObject *module, rootcast_token token) {
+  const struct result_types *types = PyModule_GetState(module);
+  return build_named_tuple(types->token, Py_BuildValue("(N)", build_token(token)));
+}
+
 // Converts the entries of result, and frees it.
 static PyObject *build_entries(PyObject *module, rootcast_result *result) {
   const struct result_types *types = PyModule_GetState(module);
-  PyObject *snapshot = build_named_tuple(types->token, Py_BuildValue("(N)", build_token(result->snapshot)));
+  PyObject *snapshot = build_named_token(module, result->snapshot);
   PyObject *entries = snapshot ? PyList_New(result->entry_count) : NULL;
   for (size_t index = 0; entries && index < result->entry_count; index++) {
     const rootcast_entry *entry = &result->entries[index];
@@ -368,31 +392,64 @@ DEFINE_FUNCTION(count_keys) {
   return PyLong_FromUnsignedLongLong(key_count);
 }
 
-DEFINE_FUNCTION(fence) {
+DEFINE_FUNCTION(open_round_call) {
+  rootcast_session *session;
   rootcast_bytes name;
-  int rank, size;
+  int rank, is_gather;
+  if (!PyArg_ParseTuple(arguments, "O&O&ip", convert_session, &session, convert_key, &name, &rank, &is_gather)) return NULL;
+  struct round_call *call = PyMem_Malloc(sizeof *call);
+  if (!call) return PyErr_NoMemory();
+  if (!raise_error(open_round_call(session, name, rank, is_gather, call)))
+    return build_handle(call, ROUND_CALL, PyTuple_GetItem(arguments, 0));
+  PyMem_Free(call);
+  return NULL;
+}
+
+// Declares call, options and size, and parses them from the first three arguments.
+#define PARSE_ROUND_CALL(format, ...) \
+  struct round_call *call; \
+  rootcast_options options = {0}; \
+  int size; \
+  if (!PyArg_ParseTuple(arguments, "O&O&i" format, convert_round_call, &call, convert_timeout, &options, &size, __VA_ARGS__)) \
+  return NULL
+
+// fence and allgather return their Error, and raise only an exception that leaves the round's outcome in the session.
+DEFINE_FUNCTION(fence) {
   PyObject *operation_tuple;
-  PARSE_CALL("O&iiO!", convert_key, &name, &rank, &size, &PyTuple_Type, &operation_tuple);
+  PARSE_ROUND_CALL("O!", &PyTuple_Type, &operation_tuple);
   size_t operation_count = PyTuple_Size(operation_tuple);
   rootcast_operation *operations = PyMem_Calloc(operation_count, sizeof *operations);
   bool is_valid = operations || PyErr_NoMemory();
   for (size_t index = 0; is_valid && index < operation_count; index++)
     is_valid = convert_operation(PyTuple_GetItem(operation_tuple, index), &operations[index]);
-  rootcast_token token = {0};
+  rootcast_txn txn = {.operations = operations, .operation_count = operation_count};
   rootcast_status status = ROOTCAST_OK;
-  if (is_valid)
-    RUN_WITHOUT_GIL(status = rootcast_fence(session, name, rank, size, operations, operation_count, &options, &token));
+  if (is_valid) RUN_WITHOUT_GIL(status = run_fence(call, size, txn, &options));
   PyMem_Free(operations);
-  return is_valid && !raise_error(status) ? build_token(token) : NULL;
+  if (PyErr_Occurred()) return NULL;
+  return status == ROOTCAST_OK ? build_named_token(module, call->outcome->token) : build_error(status);
 }
 
 DEFINE_FUNCTION(allgather) {
-  rootcast_bytes name, value;
-  int rank, size;
-  rootcast_result result;
-  PARSE_CALL("O&iiO&", convert_key, &name, &rank, &size, convert_key, &value);
-  RAISE_IF_ERROR(rootcast_allgather(session, name, rank, size, value, &options, &result));
-  return build_values(module, &result);
+  rootcast_bytes value;
+  rootcast_status status;
+  PARSE_ROUND_CALL("O&", convert_key, &value);
+  RUN_WITHOUT_GIL(status = run_allgather(call, size, value, &options));
+  if (PyErr_Occurred()) return NULL;
+  return status == ROOTCAST_OK ? build_column(&call->outcome->values, build_optional_value) : build_error(status);
+}
+
+// The getter of RoundCall.result. It runs no bytecode, and so no signal handler.
+DEFINE_FUNCTION(take_round_result) {
+  PyObject *owner = PyTuple_GetItem(arguments, 0);
+  PyObject *handle = owner ? PyObject_GetAttrString(owner, "_handle") : NULL;
+  struct round_call *call;
+  PyObject *reply = handle && convert_round_call(handle, &call) ? PyObject_GetAttrString(owner, "_reply") : NULL;
+  // The traceback of an error refers to owner. A cycle would delay the release of the session.
+  if (reply && PyObject_SetAttrString(owner, "_reply", Py_None) != 0) Py_CLEAR(reply);
+  if (reply) acknowledge_outcome(call);
+  Py_XDECREF(handle);
+  return reply && PyExceptionInstance_Check(reply) ? raise_exception(reply) : reply;
 }
 
 DEFINE_FUNCTION(open_watch) {
@@ -469,6 +526,11 @@ DEFINE_FUNCTION(check_lease) {
   return lease && !raise_error(rootcast_check_lease(lease)) ? Py_NewRef(Py_None) : NULL;
 }
 
+DEFINE_FUNCTION(close_lease) {
+  rootcast_close_lease(PyCapsule_GetPointer(PyTuple_GetItem(arguments, 0), LEASE));
+  return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
 DEFINE_FUNCTION(lock) {
   rootcast_bytes name;
   PyObject *handle;
@@ -496,6 +558,8 @@ static PyMethodDef functions[] = {LIST_FUNCTION(dial),
                                   LIST_FUNCTION(get_values),
                                   LIST_FUNCTION(list_prefix),
                                   LIST_FUNCTION(count_keys),
+                                  LIST_FUNCTION(open_round_call),
+                                  LIST_FUNCTION(take_round_result),
                                   LIST_FUNCTION(fence),
                                   LIST_FUNCTION(open_watch),
                                   LIST_FUNCTION(read_stream),
@@ -504,6 +568,7 @@ static PyMethodDef functions[] = {LIST_FUNCTION(dial),
                                   LIST_FUNCTION(revoke_lease),
                                   LIST_FUNCTION(get_lease_id),
                                   LIST_FUNCTION(check_lease),
+                                  LIST_FUNCTION(close_lease),
                                   LIST_FUNCTION(delete_key),
                                   LIST_FUNCTION(allgather),
                                   LIST_FUNCTION(lock),

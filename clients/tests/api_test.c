@@ -3,14 +3,18 @@
 #include <rootcast.h>
 
 #include <pthread.h>
+#include <signal.h>
+#include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
-enum { THREAD_COUNT = 8, ADD_COUNT = 20, LARGE_VALUE_BYTES = 2 << 20 };
+enum { THREAD_COUNT = 8, ADD_COUNT = 20, ROUND_COUNT = 30, LARGE_VALUE_BYTES = 2 << 20 };
 
 static rootcast_session *session;
 static rootcast_bytes key;
@@ -141,6 +145,91 @@ static void test_cancellation(void) {
   EXPECT(rootcast_wait_for_key(session, key, &options, &result) == ROOTCAST_CANCELED && call_count == 1);
 }
 
+static bool cancel_at_step(void *remaining_count) { return --*(int *)remaining_count < 0; }
+
+// Joins a round of 2 ranks. Even rounds are barriers, and odd ones allgathers.
+static rootcast_status join_round(int round, int rank, const rootcast_options *options, uint64_t *version) {
+  char name[1100];
+  snprintf(name, sizeof name, "%s.rounds", key.data);
+  rootcast_result result = {0};
+  rootcast_bytes value = {(const char *)&round, sizeof round};
+  rootcast_status status = round % 2 == 0
+                               ? rootcast_barrier(session, rootcast_wrap_string(name), rank, 2, options, &result.snapshot)
+                               : rootcast_allgather(session, rootcast_wrap_string(name), rank, 2, value, options, &result);
+  for (size_t index = 0; index < result.entry_count; index++)
+    EXPECT(memcmp(result.entries[index].value.data, &round, sizeof round) == 0);
+  *version = result.snapshot.version;
+  rootcast_free_result(&result);
+  return status;
+}
+
+static uint64_t release_versions[2][ROUND_COUNT];
+static atomic_bool has_canceled_rank_ended;
+
+static void *run_canceled_rank(void *unused) {
+  for (int round = 0; round < ROUND_COUNT; round++) {
+    int remaining_count;
+    rootcast_options options = {.should_cancel = cancel_at_step, .context = &remaining_count};
+    rootcast_status status = ROOTCAST_CANCELED;
+    for (int step = round / 2; status == ROOTCAST_CANCELED; step = 2 * step + 1) {
+      remaining_count = step;
+      status = join_round(round, 0, &options, &release_versions[0][round]);
+    }
+    EXPECT_OK(status);
+  }
+  has_canceled_rank_ended = true;
+  return unused;
+}
+
+static void *run_other_rank(void *unused) {
+  for (int round = 0; round < ROUND_COUNT; round++) EXPECT_OK(join_round(round, 1, NULL, &release_versions[1][round]));
+  return unused;
+}
+
+static void ignore_signal(int number) { (void)number; }
+
+// Each signal that interrupts a wait runs should_cancel, which ends the call at a later step in each round.
+static void test_canceled_rounds(void) {
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = ignore_signal}, NULL);
+  pthread_t canceled_rank, other_rank;
+  EXPECT(pthread_create(&canceled_rank, NULL, run_canceled_rank, NULL) == 0);
+  EXPECT(pthread_create(&other_rank, NULL, run_other_rank, NULL) == 0);
+  for (; !has_canceled_rank_ended; usleep(100)) pthread_kill(canceled_rank, SIGUSR1);
+  pthread_join(canceled_rank, NULL);
+  pthread_join(other_rank, NULL);
+  EXPECT(memcmp(release_versions[0], release_versions[1], sizeof release_versions[0]) == 0);
+}
+
+static atomic_int suspended_seconds;
+
+// Replaces libc's function, so that the library sees the clocks of a machine that was suspended.
+int clock_gettime(clockid_t clock, struct timespec *time) {
+  int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_BOOTTIME) time->tv_sec += suspended_seconds;
+  return result;
+}
+
+static bool close_lease(void *lease) {
+  rootcast_close_lease(lease);
+  return false;
+}
+
+static void test_lease_end(void) {
+  rootcast_lease *lease, *closed_lease;
+  rootcast_held_lock lock, other_lock;
+  EXPECT_OK(rootcast_grant_lease(session, 600000, NULL, &lease));
+  EXPECT_OK(rootcast_grant_lease(session, 600000, NULL, &closed_lease));
+  EXPECT_OK(rootcast_lock(session, key, lease, NULL, &lock));
+  rootcast_options options = {.should_cancel = close_lease, .context = closed_lease};
+  EXPECT(rootcast_lock(session, key, closed_lease, &options, &other_lock) == ROOTCAST_CLOSED);
+  EXPECT_OK(rootcast_unlock(session, &lock, NULL, NULL));
+  EXPECT_OK(rootcast_check_lease(lease));
+  suspended_seconds = 600;
+  EXPECT(rootcast_check_lease(lease) == ROOTCAST_LEASE_UNCONFIRMED);
+  rootcast_free_lease(closed_lease);
+  rootcast_free_lease(lease);
+}
+
 static void *run_rank(void *rank) {
   rootcast_lease *lease;
   EXPECT_OK(rootcast_grant_lease(session, 3000, NULL, &lease));
@@ -229,6 +318,8 @@ int main(int argc, char **argv) {
   test_moves_and_locks();
   test_followers();
   test_cancellation();
+  test_canceled_rounds();
+  test_lease_end();
   test_threads();
   test_fork(inherited_socket_count);
   test_close(client);

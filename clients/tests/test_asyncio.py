@@ -189,3 +189,32 @@ def test_close_ends_a_wait(cluster: Cluster, key: str) -> None:
             await task
 
     asyncio.run(test())
+
+
+def test_closed_lease_ends_its_wait(run_test: Runner, prefix: str) -> None:
+    async def test(session: Session) -> None:
+        async with await session.grant_lease(60) as holder_lease, await session.lock(prefix, holder_lease):
+            lease = await session.grant_lease(60)
+            waiter = await start_task(session.lock(prefix, lease, timeout=20))
+            while await session.count(prefix, LATEST) < 2:
+                await asyncio.sleep(0.01)
+            await lease.close()
+            with pytest.raises(rootcast.ClosedError):
+                await waiter
+            assert await session.count(prefix, LATEST) == 1
+
+    run_test(test)
+
+
+def test_unreported_unlock_failure_closes_lease(cluster: Cluster, prefix: str) -> None:
+    async def test() -> None:
+        async with await rootcast.asyncio.connect(cluster.endpoints[0], timeout=1) as client:
+            session = client.new_session()
+            lease = await session.grant_lease(60, timeout=60)
+            lock = await session.lock(prefix, lease, timeout=60)
+            with cluster.pause_broker(0):
+                await cancel_task(await start_task(lock.__aexit__()))
+            with pytest.raises(rootcast.ClosedError):
+                lease.check()
+
+    asyncio.run(test())

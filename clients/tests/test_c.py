@@ -52,3 +52,12 @@ def test_example_reports_error(
     with start_process(program, prefix, "3", "3", endpoint=cluster.endpoints[0]) as process:
         assert process.wait() == 2
     assert "invalid argument: barrier rank 3 is not in the range [0, size 3)\n" in capfd.readouterr().err
+
+
+def test_fortran_refuses_bytes_of_a_temporary(tmp_path: Path, capfd: pytest.CaptureFixture[str]) -> None:
+    source = tmp_path / "temporary.f90"
+    example = (EXAMPLES / "fortran/rank.f90").read_text()
+    source.write_text(example.replace("wrap_text(key), wrap", "wrap_text(trim(prefix)//'address/0'), wrap"))
+    with pytest.raises(subprocess.CalledProcessError):
+        compile_program(source, tmp_path)
+    assert "variable definition context" in capfd.readouterr().err

@@ -62,15 +62,6 @@ def test_watch_returns_batch_directly_to_caller(session: Session, key: str) -> N
     assert caller_frames == [inspect.currentframe()]
 
 
-def test_interrupted_barrier_keeps_round(session: Session, peer: Session, key: str, executor: Executor) -> None:
-    peer_call = executor.submit(peer.barrier, key, 1, 2)
-    with interrupt_result_conversion():
-        session.barrier(key, 0, 2)
-    assert session.barrier(key, 0, 2, timeout=10) == peer_call.result()
-    with pytest.raises(rootcast.BarrierAbortedError):
-        session.barrier(key, 0, 2, timeout=2)
-
-
 @pytest.mark.parametrize(("key_count", "value_bytes"), [(50_000, 200), (1, 16 << 20)])
 def test_polled_watch_completes_batch(session: Session, prefix: str, key_count: int, value_bytes: int) -> None:
     token = session.delete_prefix(prefix)

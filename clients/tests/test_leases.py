@@ -1,11 +1,12 @@
-"""Lease IDs across stores, and the error of a grant that was applied."""
+"""Lease IDs across stores, the error of a grant that was applied, and the end of a lease."""
 
 import contextlib
+from concurrent.futures import Executor
 
 import pytest
 
 import rootcast
-from cluster import Cluster
+from cluster import Cluster, wait_until
 from rootcast import LATEST, Session, Token
 
 
@@ -58,3 +59,25 @@ def test_applied_grant_is_not_retryable(key: str) -> None:
         session.put(key, b"")
         with contextlib.suppress(rootcast.OutcomeUnknownError):
             assert session.grant_lease(1.4, timeout=0.8).id == session.token.version
+
+
+@pytest.mark.parametrize("method", ["close", "revoke"])
+def test_closed_lease_ends_its_wait(session: Session, prefix: str, key: str, executor: Executor, method: str) -> None:
+    with session.grant_lease(60) as holder_lease, session.lock(prefix + "lock", holder_lease):
+        lease = session.grant_lease(3)
+        session.put(key, b"", lease_id=lease.id)
+        wait = executor.submit(session.lock, prefix + "lock", lease, timeout=20)
+        wait_until(lambda: session.count(prefix + "lock/", LATEST) == 2)
+        getattr(lease, method)()
+        assert isinstance(wait.exception(), rootcast.ClosedError)
+        wait_until(lambda: session.count(prefix, LATEST) == 1)
+
+
+def test_closed_client_ends_waits(cluster: Cluster, session: Session, prefix: str, executor: Executor) -> None:
+    with session.grant_lease(60) as holder_lease, session.lock(prefix + "lock", holder_lease):
+        with rootcast.Client(cluster.endpoints[0]) as client:
+            waiter = client.new_session()
+            lock_wait = executor.submit(waiter.lock, prefix + "lock", waiter.grant_lease(60))
+            gather_wait = executor.submit(waiter.allgather, prefix + "gather", 0, 2, b"")
+            wait_until(lambda: session.count(prefix, LATEST) == 3)
+        assert [type(wait.exception()) for wait in (lock_wait, gather_wait)] == [rootcast.ClosedError] * 2

@@ -36,8 +36,17 @@ class Lease:
         _native.check_lease(self._get_handle())
 
     def close(self) -> None:
-        """Stop the renewals. The lease then expires, unless another process renews it."""
+        """Stop the renewals, and end each lock call that waits with the lease.
+
+        The lease then expires, unless another process renews it.
+        """
+        self._stop_renewals()
         self._handle = None
+
+    def _stop_renewals(self) -> None:
+        """Like close, but without the wait for the renewals' thread."""
+        if (handle := self._handle) is not None:
+            _native.close_lease(handle)
 
     def revoke(self) -> Token:
         """End the lease, and delete its keys in one commit."""

@@ -3,9 +3,13 @@
 import os
 from collections.abc import Callable
 
+from ._errors import Error
 from ._lease import Lease
 from ._token import Token
 from ._types import Condition
+
+# Seconds for the release of a lock that its caller did not receive. A failed wait has the same limit.
+_ABANDON_TIMEOUT = 2
 
 
 class Lock:
@@ -33,3 +37,12 @@ class Lock:
     def unlock(self, *, timeout: float | None = None) -> Token:
         """Release the lock. After an error, repeat the call or end the lease."""
         return self._delete_key(self.key, timeout=timeout)
+
+    def _abandon(self) -> None:
+        """Release a lock that no caller has, or else let its lease expire."""
+        try:
+            self.unlock(timeout=_ABANDON_TIMEOUT)
+        except BaseException as error:
+            self._lease.close()
+            if not isinstance(error, Error):
+                raise

@@ -11,8 +11,8 @@ _Result = TypeVar("_Result")
 def call_once(results: dict[_Key, _Result], key: _Key, function: Callable[..., _Result], *arguments: object) -> _Result:
     """Return results[key], after storing the native function's result there if key is absent.
 
-    CPython runs handlers at calls and backward jumps. So no bytecode runs between the function and the store, and the
-    caller must delete key with a del statement directly before its return.
+    CPython runs handlers at calls and backward jumps. So no bytecode runs between the function and the store. A caller
+    that deletes key must use a del statement directly before its return.
     """
     if key not in results:
         results.update(zip([key], itertools.starmap(function, [arguments]), strict=True))

@@ -3,7 +3,6 @@
 import builtins
 import os
 import sys
-import threading
 from collections.abc import Iterable
 from typing import TypeVar, cast
 
@@ -11,6 +10,7 @@ from . import _native
 from ._lease import Lease
 from ._lock import Lock
 from ._results import call_once
+from ._rounds import RoundCall
 from ._token import Token
 from ._types import (
     INT32_RANGE,
@@ -62,8 +62,6 @@ class Session:
     def __init__(self, handle: "_native.SessionHandle", timeout: float) -> None:
         self._handle = handle
         self._timeout = timeout
-        self._unreturned_releases: dict[tuple[int, Key, int, int], tuple[int, int]] = {}
-        self._unreturned_gathers: dict[tuple[int, Key, int, int], builtins.list[bytes]] = {}
 
     def _select_timeout(self, timeout: float | None) -> float:
         return self._timeout if timeout is None else timeout
@@ -223,7 +221,7 @@ class Session:
 
     def barrier(self, name: Key, rank: int, size: int, *, timeout: float | None = None) -> Token:
         """Wait for ranks 0 to size-1, or raise BarrierAbortedError. The token covers their earlier writes."""
-        return self.fence(name, rank, size, (), timeout=timeout)
+        return self._open_fence(name, rank, size, (), timeout).wait_for_result().result
 
     def fence(
         self, name: Key, rank: int, size: int, operations: Iterable[Operation], *, timeout: float | None = None
@@ -232,16 +230,7 @@ class Session:
 
         See Error.are_writes_applied. Another fence would write again, so barrier is the call that resumes the round.
         """
-        writes = _convert_elements(operations, Operation)
-        rank, size = convert_integer("rank", rank, INT32_RANGE), convert_integer("size", size, INT32_RANGE)
-        # A forked child has another native thread ID.
-        key, seconds = (threading.get_native_id(), name, rank, size), self._select_timeout(timeout)
-        if writes and key in self._unreturned_releases:
-            self.commit(writes, timeout=seconds)
-        arguments = self._handle, seconds, name, rank, size, writes
-        token = Token(*call_once(self._unreturned_releases, key, _native.fence, *arguments))
-        del self._unreturned_releases[key]
-        return token
+        return self._open_fence(name, rank, size, operations, timeout).wait_for_result().result
 
     def allgather(
         self, name: Key, rank: int, size: int, value: Value, *, timeout: float | None = None
@@ -250,12 +239,22 @@ class Session:
 
         After an error, the next call for name and rank resumes the round, and should pass the same value.
         """
+        return self._open_allgather(name, rank, size, value, timeout).wait_for_result().result
+
+    def _open_fence(
+        self, name: Key, rank: int, size: int, operations: Iterable[Operation], timeout: float | None
+    ) -> RoundCall[Token]:
+        writes = _convert_elements(operations, Operation)
         rank, size = convert_integer("rank", rank, INT32_RANGE), convert_integer("size", size, INT32_RANGE)
-        key = threading.get_native_id(), name, rank, size
-        arguments = self._handle, self._select_timeout(timeout), name, rank, size, convert_value(value)
-        values = call_once(self._unreturned_gathers, key, _native.allgather, *arguments)
-        del self._unreturned_gathers[key]
-        return values
+        handle = _native.open_round_call(self._handle, name, rank, False)
+        return RoundCall(handle, _native.fence, self._select_timeout(timeout), size, writes)
+
+    def _open_allgather(
+        self, name: Key, rank: int, size: int, value: Value, timeout: float | None
+    ) -> RoundCall[builtins.list[bytes]]:
+        rank, size = convert_integer("rank", rank, INT32_RANGE), convert_integer("size", size, INT32_RANGE)
+        handle = _native.open_round_call(self._handle, name, rank, True)
+        return RoundCall(handle, _native.allgather, self._select_timeout(timeout), size, convert_value(value))
 
     def watch(self, key: Key, freshness: Freshness = SESSION) -> Watch:
         """Yield the state of key, then its changes. With Freshness.exactly(token), yield only changes after token."""
@@ -297,8 +296,14 @@ class Session:
         """Wait for a lock, which lasts until it is unlocked or lease ends. Contenders get it in order."""
         if not isinstance(lease, Lease):
             raise TypeError(f"lease has type {type(lease)}: expected rootcast.Lease")
-        key, fencing_token = _native.lock(self._handle, self._select_timeout(timeout), name, lease._get_handle())
-        return Lock(key, fencing_token, lease, self.delete)
+        acquired: dict[None, tuple[bytes, int]] = {}
+        arguments = self._handle, self._select_timeout(timeout), name, lease._get_handle()
+        try:
+            return Lock(*call_once(acquired, None, _native.lock, *arguments), lease, self.delete)
+        except BaseException:
+            if acquired:  # A signal handler has raised.
+                Lock(*acquired[None], lease, self.delete)._abandon()
+            raise
 
 
 class Client:

@@ -7,6 +7,7 @@ import queue
 import resource
 import threading
 import weakref
+from collections import deque
 from collections.abc import Callable
 from typing import Generic, TypeVar, cast
 
@@ -18,12 +19,52 @@ _Result = TypeVar("_Result")
 _MAX_IDLE_WORKERS = 64  # as many as the client's idle connections
 
 
+class _Notifier:
+    """Sets events of one loop for other threads. It lasts until that loop is closed.
+
+    It replaces call_soon_threadsafe, which no longer wakes an epoll loop once a forked child has closed its copy.
+    """
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop  # This keeps its id, the key in _notifiers, from being reused.
+        self._process_id = os.getpid()
+        self._events: deque[asyncio.Event] = deque()
+        self._descriptor = os.eventfd(0)
+        _finalize_on_collection(self, os.close, self._descriptor)
+        loop.add_reader(self._descriptor, self._set_events)
+
+    def queue_event(self, event: asyncio.Event) -> None:
+        self._events.append(event)
+        os.eventfd_write(self._descriptor, 1)
+
+    def _set_events(self) -> None:
+        if os.getpid() != self._process_id:
+            return  # The eventfd is the parent's.
+        os.eventfd_read(self._descriptor)
+        while self._events:
+            self._events.popleft().set()
+
+
+_notifiers: "weakref.WeakValueDictionary[int, _Notifier]" = weakref.WeakValueDictionary()
+
+
+def _get_notifier(loop: asyncio.AbstractEventLoop) -> _Notifier:
+    return _notifiers.get(id(loop)) or _notifiers.setdefault(id(loop), _Notifier(loop))
+
+
+def _finalize_on_collection(owner: object, function: Callable[..., object], argument: object) -> Callable[[], object]:
+    """Return a weakref.finalize that does not run at exit, because an atexit function may still make calls."""
+    finalizer = weakref.finalize(owner, function, argument)
+    finalizer.atexit = False  # type: ignore[misc]  # The stub omits that it is a property.
+    return finalizer
+
+
 class Call(Generic[_Result]):
     """A blocking function and its outcome. A worker sets the outcome, and the event loop then sets finished."""
 
-    def __init__(self, function: Callable[[], _Result]) -> None:
+    def __init__(self, function: Callable[[], _Result], notifier: _Notifier) -> None:
         self.function = function
-        self.loop = asyncio.get_running_loop()
+        self.queue_event = weakref.WeakMethod(notifier.queue_event)
         self.finished = asyncio.Event()
         self.result: _Result | None = None
         self.error: BaseException | None = None
@@ -33,8 +74,9 @@ class Call(Generic[_Result]):
             self.result = self.function()
         except BaseException as error:
             self.error = error
-        with contextlib.suppress(RuntimeError):  # The loop was closed.
-            self.loop.call_soon_threadsafe(self.finished.set)
+        if queue_event := self.queue_event():  # Otherwise the loop was closed.
+            queue_event(self.finished)
+            del queue_event  # The traceback of error refers to this frame.
 
 
 def _run_calls(calls: "queue.SimpleQueue[Callable[[], None] | None]", cancellation_descriptor: int) -> None:
@@ -66,7 +108,7 @@ class _Worker:
         except (OSError, RuntimeError):
             os.close(self.cancellation_descriptor)
             raise
-        self.stop = weakref.finalize(self, self.calls.put, None)
+        self.stop = _finalize_on_collection(self, self.calls.put, None)
 
 
 class WorkerPool:
@@ -86,10 +128,7 @@ class WorkerPool:
             while (worker := self._idle_workers.pop()).process_id != os.getpid():
                 pass  # A forked child has none of its parent's threads.
             return worker
-        try:
-            return _Worker()
-        except (OSError, RuntimeError) as error:
-            raise OverloadedError(f"overloaded: start a thread for the call: {error}") from error
+        return _Worker()
 
     async def run_call(
         self,
@@ -102,19 +141,27 @@ class WorkerPool:
 
         If the function succeeded although the task was canceled, keep_result receives its result.
         """
-        worker, call = self._acquire_worker(), Call(function)
+        loop = asyncio.get_running_loop()
+        try:
+            call, worker = Call(function, _get_notifier(loop)), self._acquire_worker()
+        except (OSError, RuntimeError) as error:
+            raise OverloadedError(f"overloaded: start a thread for the call: {error}") from error
         worker.calls.put(call.run_function)
         cancellation: asyncio.CancelledError | None = None
         while not call.finished.is_set():
             try:
                 await call.finished.wait()
             except BaseException as error:
+                if worker.process_id != os.getpid():
+                    raise  # A forked child shares the eventfd, and does not have the thread.
                 if is_cancelable:
                     os.eventfd_write(worker.cancellation_descriptor, 1)
                 if not isinstance(error, asyncio.CancelledError):
                     worker.stop()
                     raise
                 cancellation = error
+        if cancellation and worker.process_id != os.getpid():
+            raise cancellation
         if cancellation and is_cancelable:
             os.eventfd_read(worker.cancellation_descriptor)
         if self._is_closed or len(self._idle_workers) >= _MAX_IDLE_WORKERS:

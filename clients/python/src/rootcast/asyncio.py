@@ -3,6 +3,7 @@
 A canceled call ends its request before it raises CancelledError. The outcome of a canceled write is unknown.
 """
 
+import asyncio
 import functools
 import math
 import os
@@ -10,7 +11,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from . import _lease, _lock, _session, _watch
-from ._errors import Error, InvalidArgumentError
+from ._errors import InvalidArgumentError
 from ._token import Token
 from ._types import SESSION, Entry, Freshness, Key, Operation, Value
 from ._watch import WatchBatch
@@ -20,9 +21,6 @@ __all__ = ["Client", "Follower", "Lease", "Lock", "Session", "Watch", "connect"]
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
-
-# Seconds for the release of a lock that was acquired as its task was canceled. A failed wait has the same limit.
-_UNLOCK_TIMEOUT = 2
 
 
 class _Stream(AsyncIterator[_Result]):
@@ -74,14 +72,16 @@ class Lease:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await self._workers.run_call(self._lease.__exit__, is_cancelable=False)
+        # sys.exit in a forked child also leaves the block.
+        if os.getpid() == self._lease._process_id:
+            await self._workers.run_call(self._lease.revoke, is_cancelable=False)
 
     def check(self) -> None:
         """Raise an Error unless the lease is being renewed and cannot have expired."""
         self._lease.check()
 
     async def close(self) -> None:
-        """Stop the renewals. The lease then expires, unless another process renews it."""
+        """Like rootcast.Lease.close."""
         await self._workers.run_call(self._lease.close)
 
     async def revoke(self) -> Token:
@@ -103,19 +103,20 @@ class Lock:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await self._workers.run_call(self._lock.__exit__, is_cancelable=False)
+        if os.getpid() != self._lock._process_id:
+            return
+        unlock_tokens: list[Token] = []
+        try:
+            await self._workers.run_call(self._lock.unlock, is_cancelable=False, keep_result=unlock_tokens.append)
+        except asyncio.CancelledError:
+            # The cancellation hides the error of a failed unlock, so nobody would repeat it.
+            if not unlock_tokens:
+                self._lock._lease._stop_renewals()
+            raise
 
     async def unlock(self, *, timeout: float | None = None) -> Token:
         """Release the lock. After an error or a cancellation, repeat the call or end the lease."""
         return await self._workers.run_call(functools.partial(self._lock.unlock, timeout=timeout))
-
-
-def _abandon_lock(lock: _lock.Lock) -> None:
-    """Release a lock that no task holds, or else let its lease expire."""
-    try:
-        lock.unlock(timeout=_UNLOCK_TIMEOUT)
-    except Error:
-        lock._lease.close()
 
 
 def _wrap_method(
@@ -138,9 +139,6 @@ class Session:
     def __init__(self, session: _session.Session, workers: WorkerPool) -> None:
         self._session = session
         self._workers = workers
-        # The outcomes of rounds that completed as their tasks were canceled, by name, rank and size.
-        self._unreturned_releases: dict[tuple[Key, int, int], Token] = {}
-        self._unreturned_gathers: dict[tuple[Key, int, int], list[bytes]] = {}
 
     @property
     def token(self) -> Token:
@@ -159,25 +157,15 @@ class Session:
         self, name: Key, rank: int, size: int, operations: Iterable[Operation], *, timeout: float | None = None
     ) -> Token:
         """Like rootcast.Session.fence. After a cancellation, the writes were applied once or not at all."""
-        key, writes = (name, rank, size), tuple(operations)
-        if writes and key in self._unreturned_releases:
-            await self.commit(writes, timeout=timeout)
-        fence = functools.partial(self._session.fence, name, rank, size, writes, timeout=timeout)
-        return await self._join_round(self._unreturned_releases, key, fence)
+        call = self._session._open_fence(name, rank, size, operations, timeout)
+        return (await self._workers.run_call(call.wait_for_result)).result
 
     async def allgather(
         self, name: Key, rank: int, size: int, value: Value, *, timeout: float | None = None
     ) -> list[bytes]:
         """Like rootcast.Session.allgather. A cancellation withdraws the rank, and the next call resumes the round."""
-        allgather = functools.partial(self._session.allgather, name, rank, size, value, timeout=timeout)
-        return await self._join_round(self._unreturned_gathers, (name, rank, size), allgather)
-
-    async def _join_round(
-        self, outcomes: dict[tuple[Key, int, int], _Result], key: tuple[Key, int, int], function: Callable[[], _Result]
-    ) -> _Result:
-        if key in outcomes:
-            return outcomes.pop(key)
-        return await self._workers.run_call(function, keep_result=functools.partial(outcomes.__setitem__, key))
+        call = self._session._open_allgather(name, rank, size, value, timeout)
+        return (await self._workers.run_call(call.wait_for_result)).result
 
     def watch(self, key: Key, freshness: Freshness = SESSION) -> Watch:
         """Like rootcast.Session.watch."""
@@ -216,7 +204,7 @@ class Session:
             return Lock(await self._workers.run_call(acquire, keep_result=unreturned_locks.append), self._workers)
         finally:
             for lock in unreturned_locks:
-                await self._workers.run_call(functools.partial(_abandon_lock, lock), is_cancelable=False)
+                await self._workers.run_call(lock._abandon, is_cancelable=False)
 
     commit = _wrap_method(_session.Session.commit)
     put = _wrap_method(_session.Session.put)
