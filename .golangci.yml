@@ -67,10 +67,16 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/platform/{budget,event,histogram,logqueue,mutation,poll,prefetch,proctree,rawio,release}/*.go", "**/internal/model/{kv,fingerprint,usage}/*.go", "!$test"]
+          files: ["**/internal/platform/{bootclock,budget,event,histogram,logqueue,mutation,poll,prefetch,rawio,release}/*.go", "**/internal/model/{kv,fingerprint,usage}/*.go", "!$test"]
           deny: &module
             - pkg: holloway.example/rootcast
               desc: a package may import only the layers below it
+        processes:
+          list-mode: lax
+          files: ["**/internal/platform/proctree/*.go", "!$test"]
+          deny: *module
+          allow:
+            - holloway.example/rootcast/internal/platform/bootclock
         data:
           list-mode: lax
           files: ["**/internal/{platform/slab,model/tree,model/wire,model/admin,member/storage,member/recovery/rejoin,node/credentials,node/rosterfile,client/retry}/*.go", "!$test"]
@@ -116,6 +122,7 @@ linters:
           files: ["**/internal/{platform/transport,node/config,client/clientcore}/*.go", "${config-path}/client/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/platform/bootclock
             - holloway.example/rootcast/internal/platform/budget
             - holloway.example/rootcast/internal/client/clientcore
             - holloway.example/rootcast/internal/node/credentials
@@ -275,6 +282,7 @@ linters:
           files: ["**/internal/cli/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/platform/bootclock
             - holloway.example/rootcast/internal/model/usage
             - holloway.example/rootcast/internal/model/admin$
             - holloway.example/rootcast/client
