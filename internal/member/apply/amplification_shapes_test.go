@@ -74,6 +74,25 @@ func buildAppendShape(keyCount, valueBytes, commitCount int) amplifyingShape {
 	}
 }
 
+// buildInterleavedShape appends to all of keyCount values in turn, roundCount times in each commit. The listing after
+// a prefix deletion forces a build, which ends the sharing of a rewritten chunk.
+func buildInterleavedShape(keyCount, roundCount, commitCount int) amplifyingShape {
+	appends := buildAppendShape(keyCount, tree.ChunkBytes-100, 1)
+	return amplifyingShape{
+		func() (commits []kv.Txn) {
+			for index := range commitCount {
+				commits = append(commits, buildPuts(fmt.Sprint("d/", index, "/"), 5000, 0, 0)...)
+			}
+			return append(commits, appends.setup()...)
+		}, commitCount,
+		func(index int, _ *rand.Rand) kv.Txn {
+			return buildTxn(append(slices.Repeat(appends.buildCommit(0, nil).Operations, roundCount),
+				kv.Operation{Kind: kv.OperationDeletePrefix, Key: fmt.Sprint("d/", index, "/")},
+				buildTransfer(kv.OperationCopy, fmt.Sprint("d/", index-1, "/"), "b/"))...)
+		},
+	}
+}
+
 // buildScatteredShape gives each commit many small elements, at random keys whose values fill a leaf each.
 func buildScatteredShape(addElement func(commit *kv.Txn, key string)) amplifyingShape {
 	const keyCount, elementCount = 2000, 1000
@@ -92,15 +111,17 @@ func buildScatteredShape(addElement func(commit *kv.Txn, key string)) amplifying
 func listAmplifyingShapes() map[string]amplifyingShape {
 	const leaseCount, leaseKeyCount = 8, 2000
 	shapes := map[string]amplifyingShape{
-		"large copies":         buildTransferShape(kv.OperationCopyOverwriting, "", 30, 1<<20, 16, 0),
-		"small copies":         buildTransferShape(kv.OperationCopyOverwriting, "", 1, 120<<10, 4000, 0),
-		"copies of inline":     buildTransferShape(kv.OperationCopy, "", 60, kv.MaxInlineBytes, 3000, 0),
-		"copies with a TTL":    buildTransferShape(kv.OperationCopyOverwriting, "", 128, 0, 400, time.Hour),
-		"moves of long keys":   buildTransferShape(kv.OperationMove, longName, 120, 0, 1200, 0),
-		"moves of short keys":  buildTransferShape(kv.OperationMoveOverwriting, "", 128, 0, 800, 0),
-		"one commit's appends": buildAppendShape(7000, tree.ChunkBytes-2, 1),
-		"small appends":        buildAppendShape(7000, tree.ChunkBytes-2, 350),
-		"inline appends":       buildAppendShape(20_000, kv.MaxInlineBytes-1, 2),
+		"large copies":           buildTransferShape(kv.OperationCopyOverwriting, "", 30, 1<<20, 16, 0),
+		"small copies":           buildTransferShape(kv.OperationCopyOverwriting, "", 1, 120<<10, 4000, 0),
+		"copies of inline":       buildTransferShape(kv.OperationCopy, "", 60, kv.MaxInlineBytes, 3000, 0),
+		"copies with a TTL":      buildTransferShape(kv.OperationCopyOverwriting, "", 128, 0, 400, time.Hour),
+		"moves of long keys":     buildTransferShape(kv.OperationMove, longName, 120, 0, 1200, 0),
+		"moves of short keys":    buildTransferShape(kv.OperationMoveOverwriting, "", 128, 0, 800, 0),
+		"one commit's appends":   buildAppendShape(7000, tree.ChunkBytes-2, 1),
+		"small appends":          buildAppendShape(7000, tree.ChunkBytes-2, 350),
+		"inline appends":         buildAppendShape(20_000, kv.MaxInlineBytes-1, 2),
+		"interleaved appends":    buildInterleavedShape(2400, 20, 1),
+		"appends between builds": buildInterleavedShape(100, 1, 40),
 		"copies of an appended value": {
 			func() []kv.Txn { return buildPuts("a/", 1, 100, 0) }, 1,
 			func(int, *rand.Rand) kv.Txn {

@@ -32,8 +32,8 @@ import (
 var amplificationSeed = flag.Uint64("amplification-seed", 1, "seed of TestAmplification")
 
 const (
-	testQuotaBytes = 256 << 20
-	// These bound what a load may retain beyond the memory of its setup. The heaviest loads copy or rewrite over twice as much.
+	testQuotaBytes = 320 << 20
+	// These bound what a load may retain beyond the memory of its setup. The heaviest loads copy 480 MiB, or rewrite 220 MiB.
 	maxRetainedHeapBytes = 240 << 20
 	maxRetainedNodeBytes = 160 << 20
 	// sampleStepBytes of nodes are allocated between two samples.

@@ -18,7 +18,7 @@ const (
 	// The bounds on the size of a block of an Editor's arena.
 	minBlockBytes = 1 << 10
 	maxBlockBytes = 2 << 20
-	// MaxBufferedBytes bounds the keys and values that an Editor holds, and the chunks that they will replace. It applies them before a further write.
+	// MaxBufferedBytes bounds the keys and values that an Editor holds. It applies them before a further write.
 	MaxBufferedBytes = 2 * kv.MaxCommitBytes
 )
 
@@ -29,6 +29,10 @@ const (
 // kv.MaxInlineBytes until the batch is applied. Keys and values must be within the limits of package kv,
 // and versions must not be zero. The slices that it returns stay valid, and the caller must not modify them.
 type Editor struct {
+	// BoundsRewrites makes the chunks that appends will replace count against MaxBufferedBytes. That frees them early if
+	// nothing else retains the previous tree, but a later append to the same value then rewrites its chunk again.
+	BoundsRewrites bool
+
 	base   Tree
 	writes []write // not yet applied to base, oldest first
 	// deletedPrefixes is not yet applied to base. A deletion at position p cancels the first p-1 writes.
@@ -136,7 +140,9 @@ func (e *Editor) Append(key string, suffix []byte, version uint64) {
 		last.pending.version, last.pending.tail = version, append(last.pending.tail, suffix...)
 	} else if item := e.Item(key); item.IsChunked() {
 		e.chargeAppend(key, int(item.Size), len(suffix))
-		e.bufferedBytes += ComputeRewrittenBytes(int(item.Size))
+		if e.BoundsRewrites {
+			e.bufferedBytes += ComputeRewrittenBytes(int(item.Size))
+		}
 		e.addWrite(key, kv.Item{}, &pendingValue{version: version, keptBytes: int(item.Size), tail: slices.Clone(suffix)})
 	} else {
 		e.addPending(key, &pendingValue{version: version, tail: append(item.Data, suffix...)})

@@ -35,6 +35,10 @@ const (
 	freeCopiedBytes                     = 2 << 10
 )
 
+// One build rewrites a chunk once for all appends of an entry, so that many commits can extend one value cheaply. But a quota or
+// a scan can force a build after any commit, so a commit is spared only maxSharedRewrites values that its entry has written.
+const maxSharedRewrites = 2
+
 var (
 	// ErrBacklogged refuses a commit by the rule in backlog.go.
 	ErrBacklogged = kv.Errorf(kv.CodeOverloaded, "the members have too much unapplied work for a commit of this cost")
@@ -62,9 +66,10 @@ type commitBudget struct {
 	pacedTime time.Duration
 	// maxRewrittenBytes, unless it is zero, bounds rewrittenBytes.
 	rewrittenBytes, maxRewrittenBytes int
-	// entryFirstVersion, unless it is zero, is the first version of the commit's entry. One build rewrites a chunk once for all appends since.
-	entryFirstVersion uint64
-	user              uint32
+	// entryFirstVersion, unless it is zero, is the first version of the commit's entry.
+	entryFirstVersion  uint64
+	sharedRewriteCount int
+	user               uint32
 	// isThrottled limits rangeCost to freeRangeCost, isBacklogged the unpaced time to freeTime, and isEntryFull the copies to freeCopiedBytes.
 	isThrottled, isBacklogged, isEntryFull bool
 }
@@ -134,8 +139,12 @@ func (b *commitBudget) addCoveringWrite(firstKey string) error {
 		b.addCost(Cost{KeyCount: 1, CopiedBytes: len(firstKey)}))
 }
 
-// addRewrite is addCost for the nodes of a value that an append replaces.
-func (b *commitBudget) addRewrite(byteCount int) error {
+// addRewrite is addCost for the nodes that an append replaces in a value of version.
+func (b *commitBudget) addRewrite(byteCount int, version uint64) error {
+	if byteCount > 0 && b.entryFirstVersion != 0 && version >= b.entryFirstVersion && b.sharedRewriteCount < maxSharedRewrites {
+		b.sharedRewriteCount++
+		return nil
+	}
 	if b.maxRewrittenBytes != 0 && b.rewrittenBytes+byteCount > b.maxRewrittenBytes {
 		return kv.Errorf(kv.CodeTooLarge, "the commit's appends rewrite more than the limit of %d bytes of their values: split the commit", b.maxRewrittenBytes)
 	}

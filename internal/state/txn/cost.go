@@ -67,7 +67,7 @@ func MeasureRequest(body []byte) (cost Cost) {
 }
 
 func computeOperationCost(operation *kv.Operation) Cost {
-	if operation.HasLifetime() {
+	if operation.HasLifetime() || operation.Kind == kv.OperationPutGathered {
 		return Cost{KeyCount: 1, LifetimeCount: 1}
 	}
 	return Cost{KeyCount: 1}

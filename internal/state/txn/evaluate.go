@@ -100,8 +100,8 @@ func (s *WriteSet) evaluateAppend(operation *kv.Operation) {
 	if s.Err == nil {
 		s.Err = kv.CheckLimit("value size in bytes after the append", before.size+len(operation.Value), kv.MaxValueBytes)
 	}
-	if s.Err == nil && before.position == 0 && (s.budget.entryFirstVersion == 0 || before.version < s.budget.entryFirstVersion) {
-		s.Err = s.budget.addRewrite(tree.ComputeRewrittenBytes(before.size))
+	if s.Err == nil && before.position == 0 {
+		s.Err = s.budget.addRewrite(tree.ComputeRewrittenBytes(before.size), before.version)
 	}
 	basePosition := int32(before.position)
 	if !before.exists {
