@@ -1,0 +1,78 @@
+# The cost of commands
+
+## Problem
+
+Release 0.9.0 measured work and memory in log bytes. A copy of 31 MiB has under 100 of those, and an append of 5 bytes rewrites 32 KiB.
+Six bugs followed, four of which ended in `out of memory`: see `replayed-copies-exhaust-memory` and its neighbours in [bugs/](bugs/).
+
+## Design
+
+The executor counts one `txn.Cost` for each command: scanned keys, written keys, lifetimes and copied bytes. It depends only on the log.
+Time, retained memory and rewritten nodes are derived from it, and 64 ns of that time count as one byte wherever a limit is in log bytes.
+
+| User | Rule | Replaces |
+|---|---|---|
+| A build | Ends at 32 MiB or 250 ms, or when its nodes fill the room beside the tree | No limit but each 256th entry |
+| A replay's batch | The same, at 128 MiB | 128 B for each write |
+| An exact read's segment | 1 MiB of retained bytes | Its own estimate |
+| A checkpoint, the kept log, the tail in memory | The larger of size and work | Size |
+| A follower's backlog | 8 MiB, divided by the recent ratio of work to size | Size |
+| Large commits | The leader completes none while 0.5 s of them are unapplied | Size, and nothing in an idle store |
+| Admission, from level 8 | A user's unpublished work; an entry's copies; a commit's rewrites | The range allowance alone, which stays |
+
+Only the chosen options were built. The others were rejected by reasoning.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Admitting a commit whose cost is unknown until it runs | Each entry says how many before it the leader had not published, in about 4 bytes. The state machine knows their cost, and refuses a costly commit of a user that has 0.5 s there | A share of log time, like the range allowance: a fixed rate caps fast machines and does not protect slow ones. Holding proposals at the leader: by the time it sees one slow entry, it has proposed hundreds. A worst case from the request: it would parse every commit on the Raft loop, and charge a claim as 128 keys |
+| Large commits | The stager waits, by the cost of their listed operations | Refusing them, after which the client sends megabytes again |
+| The limit on appends | A quarter of the quota, from 32 to 384 MiB | `MaxCommitBytes`, which refuses the documented 10,000 appends of 30 KiB on any machine |
+| An entry of level 7 that rewrites the store | The member drops its published tree, history and list of changed keys, serves nothing, and publishes a reset | Publishing within an entry, which gives one index two states and cannot split one commit. Doing it only in a replay: the entry can be above the stored commit index, and a follower applies it live |
+
+## Wrong guesses
+
+- A commit that was refused before it copied was still charged its bytes, so 4,000 refusals filled the backlog. The amplification test found that.
+- Truncating the stored log by work changed nothing for an absent member: Raft served it from the 32 MiB in memory.
+- A scanned key was charged 50 ns whatever its length. Conditions on keys of 1 KiB took 15 times their estimate: others waited 3.4 s, and a restart took 24 s. With 50 ns more for each 64 B, those are 1.0 s and 2.0 s.
+- The editor first counted rewritten chunks against its buffer. That frees nothing while the tree is published, and made [interleaved appends](bugs/interleaved-appends-end-other-leases.md) 30 times slower.
+
+Reading for the same mistake found four more: a commit that alternates appends and copies of one value was quadratic; a refused copy first cloned up to 200 MiB;
+the expiry after a commit of TTL keys could end one large lease for each 4,096 of its credit; and each abandoned allgather visited all keys under its name.
+
+## Results
+
+All figures are from 5 cores of a shared machine with a load average of 30 to 50, so only large differences mean anything.
+
+`TestAmplification` has 29 shapes. Reduced to the calls that 0.9.0 has, its first 27 failed there in 8 of the runs at level 7, with up to 631 MiB of heap and 451 MiB of nodes against bounds of 240 and 160.
+
+A member with 6 GiB that 0.9.0 left crashing on one commit of 92,340 appends serves again 3.0 s after its start, with a peak of 4,660 MiB. `backup --data-dir` takes 6.6 s under the same limit.
+
+One run of each flood for 12 s, through 8 brokers, on three members with `RLIMIT_DATA` of 1 GiB. No member exited, and no call or lease of another user failed.
+
+| Each commit of 200 to 8,000 callers | Other user's slowest put, s | Restart of all members, s |
+|---|---|---|
+| 1,500 puts with a TTL | 0.6 | 1.1 |
+| The same from 50 users | 1.0 | 1.3 |
+| 2,000 deletions | 0.7 | 1.1 |
+| 1, 50 or 950 appends to values of 30 kB | 0.1, 0.4, 0.4 | 2.5, 3.0, 1.4 |
+| A copy of 128 keys | 0.6 | 1.4 |
+| The same from 50 users | 1.2 | 1.7 |
+| A copy of 15 kB, two runs | 1.7, 0.1 | 1.0, 0.5 |
+| A copy of 120 keys of 1 KiB, before and after the charge for long keys | 0.8, 1.1 | 21.8, 10.1 |
+
+The last restart is the slowest that is known. Its deduplication records take 128 MiB, and a member that opens under an rlimit of 1 GiB gives its heap about as much, so the likely cause is the garbage collector.
+
+## What it costs
+
+Release 0.9.0 and this build alternately, three times each. `rootcast-bench run --scale local --keys 100000 --warmup 1s --duration 3s`, and Go benchmarks. The bench runs include other changes of this release.
+
+| | 0.9.0 | Now |
+|---|---|---|
+| `saturate`, commits/s | 75,785, 58,059, 95,375 | 86,851, 67,861, 43,193 |
+| `scheduler`, claims/s | 27,289, 17,285, 27,207 | 27,447, 22,919, 37,562 |
+| `BenchmarkRestart`, s | 1.08, 2.76, 0.85 | 1.03, 1.03, 0.78 |
+| `BenchmarkApply/put`, ns | 1,040, 1,068, 1,028 | 1,109, 1,131, 1,282 |
+| `BenchmarkClaims/batch=200`, ns | 7,805, 12,327, 7,868 | 8,179, 8,481, 9,395 |
+
+The executor takes about 65 ns more for a commit. The other differences are within the noise.
+A flood of costly commits now ends in retries and not in a queue. All users with full access share one backlog, so one such job's flood also makes another's costly commits retry.
