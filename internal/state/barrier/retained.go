@@ -11,6 +11,7 @@ import (
 	"github.com/RaduBerinde/btreemap"
 	"github.com/zeebo/xxh3"
 
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/state/replicated"
 )
@@ -55,6 +56,12 @@ func (r *RetainedRound) ListValues() iter.Seq[GatheredValue] {
 			}
 		}
 	}
+}
+
+// MeasureKeys bounds the count and the size of the values as keys, in constant time.
+func (r *RetainedRound) MeasureKeys() (keyCount, byteCount int) {
+	keyCount = 8 * len(r.unreceived)
+	return keyCount, keyCount*len(kv.FormatGatherKey(r.name, 0)) + len(r.values)
 }
 
 func (r *RetainedRound) measureBytes() uint64 {

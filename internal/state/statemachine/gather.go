@@ -32,7 +32,7 @@ func (m *Machine) releaseRound(name string, open *barrier.Round) wire.ArriveRepl
 	event := m.barriers.Release(m.getContext(), open, outcome)
 	m.pending.Barriers = append(m.pending.Barriers, event)
 	if outcome == wire.GatherComplete {
-		m.retainValues(open, keys)
+		m.retainValues(name, open, keys)
 	}
 	if keys != nil {
 		m.pending.hasGatheredValues = true

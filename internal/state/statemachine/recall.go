@@ -8,6 +8,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/state/barrier"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 // wire/gather.go describes how late ranks get the values of an allgather.
@@ -32,7 +33,7 @@ func (m *Machine) evictRetainedRounds() {
 }
 
 // retainValues follows the release of complete. keys holds the key of each rank's value.
-func (m *Machine) retainValues(complete *barrier.Round, keys []string) {
+func (m *Machine) retainValues(name string, complete *barrier.Round, keys []string) {
 	m.barriers.RetainValues(complete, m.version, func(yield func(barrier.GatheredValue) bool) {
 		for _, key := range keys {
 			_, caller, _ := kv.ParseGatherKey(key)
@@ -41,6 +42,9 @@ func (m *Machine) retainValues(complete *barrier.Round, keys []string) {
 			}
 		}
 	}, m.computeRetainedLimit())
+	if round, isRetained := m.barriers.FindRetainedRound(name, m.version); isRetained {
+		m.addCost(computeCopyCost(&round))
+	}
 }
 
 // executeGatherCommit applies m.body, for which wire.IsGatherTxn holds. Receipts take no version.
@@ -64,7 +68,7 @@ func (m *Machine) executeGatherCommit() wire.CommitReply {
 	return wire.CommitReply{Version: m.version}
 }
 
-// recallValues puts a retained round's values at one version, and deletes them at the next. The ranks that are late together share that version.
+// recallValues lets the ranks that are late together share one commitRecall.
 func (m *Machine) recallValues(name string, command *wire.GatherCommand) wire.CommitReply {
 	round, isRetained := m.barriers.FindRetainedRound(name, command.Version)
 	result := wire.GatherRecallReply{Outcome: wire.GatherComplete, Version: round.RecallVersion}
@@ -75,20 +79,37 @@ func (m *Machine) recallValues(name string, command *wire.GatherCommand) wire.Co
 	case round.RecallVersion != 0 && m.logTime < round.RecallTime+minRecallInterval:
 		return m.buildRefusal(kv.Errorf(kv.CodeUnavailable, "the values of allgather %.128q were recalled less than %s ago", name, minRecallInterval))
 	default:
-		prefix := kv.FormatRecallPrefix(name)
-		// Keys that a user has put or copied there must not pass for values.
-		m.deletePrefix(prefix)
-		var puts []kv.Operation
-		for value := range round.ListValues() {
-			puts = append(puts, kv.Operation{Kind: kv.OperationPut, Key: kv.FormatGatherKey(prefix[:len(prefix)-1], uint64(value.Caller)), Value: value.Data})
+		err := cmp.Or(m.keys.StartCommit(m.getContext(), m.body.User, &m.body.Txn, false), m.keys.ReserveCost(computeCopyCost(&round)))
+		m.addCost(m.keys.EndCommit(m.getContext(), err == nil))
+		if err != nil {
+			return m.buildRefusal(err)
 		}
-		for operations := range slices.Chunk(puts, kv.MaxCommitOperations) {
-			m.commitOwnOperations(operations)
-		}
-		round.RecallVersion, round.RecallTime, result.Version = m.version, m.logTime, m.version
-		m.barriers.StoreRetainedRound(round)
-		m.pending.hasGatheredValues = true
-		m.deletePrefix(prefix)
+		result.Version = m.commitRecall(name, round)
 	}
 	return wire.CommitReply{Version: m.version, Results: result.Pack()}
+}
+
+// commitRecall puts the values of round at the version that it returns, and deletes them at the next.
+func (m *Machine) commitRecall(name string, round barrier.RetainedRound) uint64 {
+	prefix := kv.FormatRecallPrefix(name)
+	// Keys that a user has put or copied there must not pass for values.
+	m.deletePrefix(prefix)
+	var puts []kv.Operation
+	for value := range round.ListValues() {
+		puts = append(puts, kv.Operation{Kind: kv.OperationPut, Key: kv.FormatGatherKey(prefix[:len(prefix)-1], uint64(value.Caller)), Value: value.Data})
+	}
+	for operations := range slices.Chunk(puts, kv.MaxCommitOperations) {
+		m.commitOwnOperations(operations)
+	}
+	round.RecallVersion, round.RecallTime = m.version, m.logTime
+	m.barriers.StoreRetainedRound(round)
+	m.pending.hasGatheredValues = true
+	m.deletePrefix(prefix)
+	return round.RecallVersion
+}
+
+// computeCopyCost returns the cost of copying the values of round from the tree or to it.
+func computeCopyCost(round *barrier.RetainedRound) txn.Cost {
+	keyCount, byteCount := round.MeasureKeys()
+	return txn.Cost{KeyCount: keyCount, CopiedBytes: byteCount}
 }

@@ -31,13 +31,17 @@ func (d *gatherDriver) runAllgather(barrier string, values ...string) uint64 {
 	return reply.Version
 }
 
-// sendGatherCommand also returns the values at the version of a recall.
-func (d *gatherDriver) sendGatherCommand(user uint32, barrier string, command wire.GatherCommand) (reply wire.CommitReply, values []string) {
+func (d *gatherDriver) appendGatherCommand(batch []byte, user uint32, barrier string, command wire.GatherCommand) []byte {
 	d.sequence++
 	body := wire.CommitBody{ID: wire.CommitID{Sequence: d.sequence}, RecentIndex: d.index, User: user}
 	body.Txn.Operations = []kv.Operation{wire.NewGatherOperation(barrier, &command)}
+	return AppendCommit(batch, 1, new(wire.Codec).Append(nil, &body))
+}
+
+// sendGatherCommand also returns the values at the version of a recall.
+func (d *gatherDriver) sendGatherCommand(user uint32, barrier string, command wire.GatherCommand) (reply wire.CommitReply, values []string) {
 	d.snapshots.Add(d.applyBatch(0, nil).GetHistoryUpdate(), 0)
-	update := d.applyBatch(0, AppendCommit(nil, 1, new(wire.Codec).Append(nil, &body)))
+	update := d.applyBatch(0, d.appendGatherCommand(nil, user, barrier, command))
 	d.snapshots.Add(update.GetHistoryUpdate(), 0)
 	reply = update.Commits[0].Reply
 	if version := wire.UnpackGatherRecallReply(reply.Results).Version; version > update.PreviousVersion {
@@ -102,6 +106,20 @@ func TestLateRanksShareOneRecall(t *testing.T) {
 	requireEqual(t, "version and results of the second recall", []any{second.Version, second.Results}, []any{first.Version, first.Results})
 	early, _ := d.sendGatherCommand(0, testGatherBarrier, wire.GatherCommand{Version: version, ExpiredVersion: d.version})
 	requireEqual(t, "result of an immediate repetition", early.Result, kv.CodeUnavailable)
+}
+
+func TestRecallsHaveTheCostAndTheBoundsOfCopies(t *testing.T) {
+	d, value := newRecallDriver(t), strings.Repeat("v", kv.MaxValueBytes)
+	d.applyBatch(0, AppendMemoryLimit(nil, kv.MemoryLimit{Bytes: 1 << 30, QuotaBytes: 1 << 27, LeaseQuotaBytes: 1 << 26}))
+	var batch []byte
+	for _, name := range []string{"a", "b"} {
+		version := d.runAllgather(kv.FormatGatherBarrier(name), value)
+		requireEqual(t, "whether the release has the cost of its values", d.GetEntryCost().CopiedBytes >= len(value), true)
+		batch = d.appendGatherCommand(batch, 0, kv.FormatGatherBarrier(name), wire.GatherCommand{Version: version, ExpiredVersion: version})
+	}
+	update := d.applyBatch(0, batch)
+	requireEqual(t, "results", []kv.Code{update.Commits[0].Reply.Result, update.Commits[1].Reply.Result}, []kv.Code{kv.CodeOK, kv.CodeOverloaded})
+	requireEqual(t, "copied values", update.Cost.CopiedBytes/len(value), 1)
 }
 
 func TestRecallNeedsAGrantFromBeforeTheRelease(t *testing.T) {

@@ -192,6 +192,9 @@ func (k *Keyspace) StartCommit(context replicated.Context, user uint32, request 
 // AddCost adds work that the started commit has done, whatever its budget.
 func (k *Keyspace) AddCost(cost Cost) { k.writeSet.budget.total = k.writeSet.budget.total.Add(cost) }
 
+// ReserveCost adds work that the started commit is about to do, or returns the commit's refusal.
+func (k *Keyspace) ReserveCost(cost Cost) error { return k.writeSet.budget.addCost(cost) }
+
 // IsBacklogged reports whether the started commit may only have the cost of a few keys.
 func (k *Keyspace) IsBacklogged() bool { return k.writeSet.budget.isBacklogged }
 
