@@ -49,6 +49,14 @@ func (g arbitraryGenerator) drawArbitraryCommand(tag uint64) []byte {
 		command := wire.GatherCommand{Version: g.machine.barriers.FindLastEndVersion(name), Ranks: []uint32{g.Uint32N(3)}}
 		command.ExpiredVersion = drawElement(g.logGenerator, 0, command.Version, g.machine.version)
 		return AppendCommit(nil, tag, g.encodeBody(wire.CommitID{Sequence: tag}, kv.Txn{Operations: []kv.Operation{wire.NewGatherOperation(name, &command)}}, user))
+	case 4:
+		// These are large enough to be charged to the backlog and to the time for range operations.
+		var txn kv.Txn
+		for index := range 150 {
+			txn.Operations = append(txn.Operations, buildPut(fmt.Sprint("a/x/", index), ""))
+		}
+		txn = drawElement(g.logGenerator, txn, kv.Txn{Operations: []kv.Operation{buildMove("a/x/", "b/x/", 200), buildMove("b/x/", "a/x/", 200)}})
+		return AppendCommit(nil, tag, g.encodeBody(wire.CommitID{Sequence: tag}, txn, user))
 	case 7:
 		return AppendIdentifiedChanges(nil, tag, IdentifiedChanges{ID: g.drawID().Client, RecentIndex: g.drawRecentIndex(), Changes: wire.PolicyChanges{{
 			Kind: drawElement(g.logGenerator, kv.ChangeStartJob, kv.ChangeStartJob, kv.ChangeEndJob), User: 1, Prefix: []byte(drawElement(g.logGenerator, replayPrefixes...)),
@@ -90,7 +98,8 @@ func TestArbitraryLogsIgnorePublicationsAndRestarts(t *testing.T) {
 				var entries [][]byte
 				var updates []*Update
 				for index := uint64(1); index <= replayEntryCount; index++ {
-					entries = append(entries, g.drawEntry(levelCommands[index], g.drawArbitraryCommand))
+					batch := drawElement(g.logGenerator, nil, AppendBacklog(nil, g.Uint64N(20)), AppendBacklog(AppendTimeline(nil, index), 2))
+					entries = append(entries, g.drawEntry(append(batch, levelCommands[index]...), g.drawArbitraryCommand))
 					g.machine.Apply(index, entries[index-1])
 					updates = append(updates, g.machine.Publish())
 				}
