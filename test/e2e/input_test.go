@@ -82,7 +82,7 @@ func encodeFrames(frames ...[]byte) (stream []byte) {
 }
 
 func encodeHello(protocol uint32) []byte {
-	return new(wire.Codec).AppendFrame(nil, 0, &wire.Hello{Protocol: protocol})
+	return new(wire.Codec).AppendFrame(nil, wire.OldestRevision, &wire.Hello{Protocol: protocol})
 }
 
 // sendUntilClosed writes input, and returns what the node sends before it closes the connection.
