@@ -429,3 +429,46 @@ def test_unmodified_script(cluster: Cluster, tmp_path: Path) -> None:
     with ExitStack() as stack:
         [agent] = start_agents(stack, cluster.endpoints[:1], "--nproc-per-node=2", script)
         assert read_output(agent).count("passed") == 2
+
+
+def test_wait_counts_only_a_key_that_existed(
+    cluster: Cluster, session: rootcast.Session, prefix: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    waiter, writer = (Store(prefix, cluster.endpoints[0]) for _ in range(2))
+    fill_missing_values = waiter._fill_missing_values
+
+    def wait_across(write: Callable[[], object]) -> None:
+        """Make the writes after the wait's first read."""
+
+        def write_and_fill(*arguments: Any) -> None:
+            write()
+            fill_missing_values(*arguments)
+
+        monkeypatch.setattr(waiter, "_fill_missing_values", write_and_fill)
+        waiter.wait(["ready/0"], timedelta(seconds=0.2))
+
+    def set_and_delete() -> None:
+        writer.set("ready/0", "")
+        writer.delete_key("ready/0")
+
+    wait_across(set_and_delete)
+    with pytest.raises(dist.DistStoreError, match="wait timeout"):
+        wait_across(lambda: writer.delete_key("ready/0"))
+    writer.set("ready/1", "")
+    with pytest.raises(dist.DistStoreError, match="wait timeout"):
+        wait_across(lambda: session.delete_prefix(prefix + "ready/"))
+
+
+def test_add_completes_barrier(cluster: Cluster, prefix: str, executor: Executor) -> None:
+    waiter, writer = (Store(prefix, cluster.endpoints[0]) for _ in range(2))
+    wait = executor.submit(waiter.barrier, "step", 2, timedelta(seconds=20))
+    writer.wait(["step"])
+    writer.add("step", 1)
+    wait.result()
+
+
+def test_short_timeout_fails_no_write(slow_cluster: Cluster, prefix: str) -> None:
+    store = Store(prefix, slow_cluster.endpoints[0])
+    assert store.add("count", 1) == 1
+    store.set_timeout(timedelta(milliseconds=1))
+    assert store.add("count", 1) == 2

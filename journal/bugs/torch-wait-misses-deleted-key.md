@@ -1,8 +1,9 @@
-# `rootcast.torch.Store.wait` times out on a key that was set and deleted during the wait; `barrier` misses an `add`
+# A torch `wait` missed a key that was set and deleted, and `barrier` missed an `add`
 
-- **Found by:** a model testing release 0.9.0. File positions are of that release.
-- **Trigger:** plain use. (1) A process calls `wait(["ready/0", "ready/1"])`. Another sets the first key, deletes it 0.5 s later, and then sets the second. (2) One rank calls `barrier("step", 2)`, and another completes the count with `add("step", 1)`.
-- **Symptom:** `DistStoreError`, "wait timeout" and "barrier timeout".
-- **Cause:** (1) `_fill_missing_values` (clients/python/src/rootcast/torch.py:218) waits only for the last missing key, and reads the others afterwards. It handles this case for queues, with `queues_since`, but not for keys. (2) `barrier` (torch.py:355) waits for a release key that only `barrier` with the same `world_size` writes, in a second commit.
-- **State:** open.
-- **Test:** the scenario of this name, which is expected to fail.
+- **Found by:** a model testing the client libraries.
+- **Symptom:** Both timed out where a TCPStore returns. With a timeout of 1 ms, most writes failed too.
+- **Cause:** `wait` saw only present keys, and `barrier` only the release key that another `barrier` writes. Writes had no minimum timeout.
+- **Fix:** `wait` asks the leader, with `unchanged_since`, whether the awaited key was deleted. That condition also fails if the store cannot tell, which would end the wait without the key. So the commit first tests a sibling that nobody writes. `barrier` also reads its count from the broker once a second. Every request gets at least 1 s.
+- **Rejected:** A watch from the wait's first snapshot does not report a key that was set and deleted. A tombstone from `delete_key` would use quota in every job.
+- **Cost:** A waiter makes a commit after 1, 2, 4 and so on seconds: 10 in a wait of 300 s.
+- **Tests:** `test_wait_counts_only_a_key_that_existed`, `test_add_completes_barrier` and `test_short_timeout_fails_no_write`.

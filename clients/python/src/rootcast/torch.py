@@ -1,5 +1,6 @@
 """A torch.distributed.Store. Importing this module also registers init_method="rootcast://PREFIX"."""
 
+import contextlib
 import functools
 import math
 import os
@@ -30,8 +31,8 @@ PREFIX_VARIABLE = "ROOTCAST_TORCH_PREFIX"
 AGENT_PREFIX_VARIABLE = "ROOTCAST_TORCH_AGENT_PREFIX"
 _MAX_READ_KEYS = 10_000
 _MAX_KEY_BYTES = 1024
-# How often Store.wait checks whether a missing key has become a queue.
-_QUEUE_POLL_SECONDS = 1.0
+# How often Store.wait checks whether a missing key has become a queue, and Store.barrier reads its count.
+_POLL_SECONDS = 1.0
 # How long the ranks that a barrier released wait for each other to confirm a group's prefix.
 _CONFIRMATION_SECONDS = 10.0
 
@@ -111,9 +112,13 @@ class Store(dist.Store):
     def _get_seconds(self) -> float:
         return _convert_timeout(self._get_timeout())
 
+    def _get_request_seconds(self) -> float:
+        """Return the timeout of a request that waits for no other client."""
+        return max(self._get_seconds(), MIN_REQUEST_SECONDS)
+
     def _commit_if(self, condition: Condition, operation: Operation) -> bool:
         try:
-            self._session.commit([operation], [condition], timeout=self._get_seconds())
+            self._session.commit([operation], [condition], timeout=self._get_request_seconds())
         except ConditionFailedError:
             return False
         return True
@@ -186,20 +191,35 @@ class Store(dist.Store):
                 values[index] = b""
         return values[: len(full_keys)]
 
-    def _wait_for_value(self, full_key: bytes, length_key: bytes | None, deadline: float, queues_since: float) -> bytes:
-        """Poll only the broker, and only for full_key: thousands of ranks may wait for thousands of keys."""
+    def _was_key_written(self, full_key: bytes, start_version: int) -> bool:
+        """Return True only if a key that was absent at start_version has been written since. It costs a commit."""
+        # The condition also fails if the store cannot tell, and then so does that on a sibling which nobody writes.
+        conditions = [Condition.unchanged_since(key, start_version) for key in (full_key + QUEUE_MARKER, full_key)]
+        no_change = Operation.delete(self._encoded_prefix + QUEUE_MARKER)
+        try:
+            self._session.commit([no_change], conditions, timeout=MIN_REQUEST_SECONDS)
+        except Error as error:
+            return isinstance(error, ConditionFailedError) and error.index == 1
+        return False
+
+    def _wait_for_value(self, full_key: bytes, length_key: bytes | None, deadline: float, start_version: int) -> bytes:
+        """Poll only for full_key, and mostly the broker: thousands of ranks may wait for thousands of keys."""
         if length_key is None:
             return self._session.wait_for_key(full_key, timeout=get_remaining_seconds(deadline)).value
+        poll_count = 0
         while True:
             remaining = get_remaining_seconds(deadline)
             try:
-                return self._session.wait_for_key(full_key, timeout=min(remaining, _QUEUE_POLL_SECONDS)).value
+                return self._session.wait_for_key(full_key, timeout=min(remaining, _POLL_SECONDS)).value
             except RetryableError:
                 seconds = max(get_remaining_seconds(deadline), MIN_REQUEST_SECONDS)
                 value, length = self._session.get_values([full_key, length_key], timeout=seconds)
-                if value is not None or self._was_queue_used(length_key, length, queues_since, seconds):
+                if value is not None or self._was_queue_used(length_key, length, start_version, seconds):
                     return value or b""
-                if remaining <= _QUEUE_POLL_SECONDS:
+                poll_count, is_last_poll = poll_count + 1, remaining <= _POLL_SECONDS
+                if (is_last_poll or poll_count.bit_count() == 1) and self._was_key_written(full_key, start_version):
+                    return b""
+                if is_last_poll:
                     raise
 
     def _fill_missing_values(
@@ -211,7 +231,7 @@ class Store(dist.Store):
         seconds: float,
     ) -> None:
         """Wait for each key whose element of values is None, and store its value there."""
-        # As in a TCPStore, a push from now on counts even if its element is popped before the next poll.
+        # As in a TCPStore, a write or a push from now on counts even if it is deleted or popped before the next poll.
         version = self._session.token.version
         while missing := [index for index, value in enumerate(values) if value is None]:
             # Later keys tend to be written later, so few waits are needed.
@@ -242,7 +262,7 @@ class Store(dist.Store):
             raise ValueError(f"multi_set has {len(keys)} keys and {len(values)} values: expected equal counts")
         pairs = zip(keys, values, strict=True)
         if operations := [Operation.put(self._encode_key(key), _encode_value(value)) for key, value in pairs]:
-            self._session.commit(operations, timeout=self._get_seconds())
+            self._session.commit(operations, timeout=self._get_request_seconds())
 
     @_translate_errors
     def get(self, key: Key) -> bytes:
@@ -288,11 +308,11 @@ class Store(dist.Store):
 
     @_translate_errors
     def add(self, key: Key, value: int) -> int:
-        return self._session.add(self._encode_key(key), value, timeout=self._get_seconds())
+        return self._session.add(self._encode_key(key), value, timeout=self._get_request_seconds())
 
     @_translate_errors
     def append(self, key: Key, value: str | bytes) -> None:
-        self._session.append(self._encode_key(key), _encode_value(value), timeout=self._get_seconds())
+        self._session.append(self._encode_key(key), _encode_value(value), timeout=self._get_request_seconds())
 
     @_translate_errors
     def compare_set(self, key: Key, expected_value: str | bytes, desired_value: str | bytes) -> bytes:
@@ -310,10 +330,10 @@ class Store(dist.Store):
 
     @_translate_errors
     def delete_key(self, key: Key) -> bool:
-        return self._session._delete_key(self._encode_key(key), self._get_seconds())
+        return self._session._delete_key(self._encode_key(key), self._get_request_seconds())
 
     def _list_value_keys(self) -> list[bytes]:
-        entries = self._session.list(self.prefix, LATEST, keys_only=True, timeout=self._get_seconds())
+        entries = self._session.list(self.prefix, LATEST, keys_only=True, timeout=self._get_request_seconds())
         keys = [entry.key.removeprefix(self._encoded_prefix) for entry in entries]
         return [key for key in keys if not is_queue_key(key)]
 
@@ -327,7 +347,7 @@ class Store(dist.Store):
 
     @_translate_errors
     def queue_push(self, key: Key, value: str | bytes) -> None:
-        self._get_queue(key).push_element(_encode_value(value), self._get_seconds())
+        self._get_queue(key).push_element(_encode_value(value), self._get_request_seconds())
 
     @_translate_errors
     def queue_pop(self, key: Key, block: bool = True) -> bytes:
@@ -357,14 +377,21 @@ class Store(dist.Store):
             self._session.put(release_key, b"", timeout=request_seconds)
             return
         watch = self._session.watch(release_key)
-        try:
-            while all(
-                entry.modified_version < token.version
-                for entry in watch.read_batch(get_remaining_seconds(deadline)).entries
-            ):
-                pass
-        except RetryableError as error:
-            raise dist.DistStoreError(f"barrier timeout after {seconds:g} s for key {key!r}: {error}") from error
+        while True:
+            remaining = get_remaining_seconds(deadline)
+            try:
+                entries = watch.read_batch(min(remaining, _POLL_SECONDS)).entries
+                if any(entry.modified_version >= token.version for entry in entries):
+                    return
+            except RetryableError as error:
+                # No release follows an add that completes the count, or a last rank that dies between its commits.
+                with contextlib.suppress(RetryableError, ValueError):
+                    [value] = self._session.get_values([self._encode_key(key)], timeout=MIN_REQUEST_SECONDS)
+                    if parse_length(value) >= world_size:
+                        return
+                if remaining <= _POLL_SECONDS:
+                    message = f"barrier timeout after {seconds:g} s for key {key!r}: {error}"
+                    raise dist.DistStoreError(message) from error
 
     @_translate_errors
     def _agree_on_group_prefix(self, rank: int, world_size: int) -> str:
