@@ -92,6 +92,14 @@ func (f *sessionFile) runLocked(ctx context.Context, action func(stored client.S
 			err = fmt.Errorf("session file %q: %w", f.path, err)
 		}
 	}()
+	// Other programs may lock PATH.lock, which is never replaced. In a shared directory, another user can have created that name.
+	if createOwnFile(f.path + ".lock") {
+		sharedLock, err := lockFile(ctx, f.path+".lock")
+		if err != nil {
+			return err
+		}
+		defer sharedLock.Close()
+	}
 	lock, err := lockFile(ctx, f.path)
 	if err != nil {
 		return err
@@ -112,6 +120,15 @@ func (f *sessionFile) runLocked(ctx context.Context, action func(stored client.S
 		return fmt.Errorf("corrupt contents or unknown format %d, expected %d", record.Format, sessionFileFormat)
 	}
 	return action(record.SessionState)
+}
+
+// createOwnFile creates the file at path if it is absent, and reports whether it is a regular file of this user.
+func createOwnFile(path string) bool {
+	if file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		_ = file.Close()
+	}
+	var status syscall.Stat_t
+	return syscall.Lstat(path, &status) == nil && int(status.Uid) == os.Geteuid() && status.Mode&syscall.S_IFMT == syscall.S_IFREG
 }
 
 // lockFile creates the file at path if it is absent. It retries if the lock's previous holder has replaced the file.

@@ -9,6 +9,9 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/harness/testcluster"
@@ -69,6 +72,22 @@ func TestCorruptSessionFileIsRejected(t *testing.T) {
 			t.Errorf("path %q: error is %v", path, err)
 		}
 	}
+}
+
+func TestSessionFileIgnoresAnotherUsersLock(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "session")
+	lock := flock.New(path + ".lock")
+	defer lock.Close()
+	testcluster.RequireNoError(t, lock.Lock())
+	ctx := testcluster.NewContext(t, 100*time.Millisecond)
+	if _, err := loadSessionFile(ctx, path); !client.IsRetryable(err) {
+		t.Errorf("with the user's own lock held, the error is %v, expected a retryable one", err)
+	}
+	if err := os.Chown(lock.Path(), os.Geteuid()+1, -1); err != nil {
+		t.Skipf("changing a file's owner needs root: %v", err)
+	}
+	_, err := loadSessionFile(testcluster.NewContext(t, sessionLockTimeout), path)
+	testcluster.RequireNoError(t, err)
 }
 
 // The file system is full at each save, although it was not at the load.
