@@ -22,8 +22,8 @@ That replaced the stop, the scan of all processes, the probing of new process ID
 
 | | Stopped tree | Marks |
 |---|---|---|
-| First SIGTERM, 64 ranks of 64 threads in `sigwait` | 5.0 s, with SIGKILL | 0.01 s |
-| Handlers start, 600 starting workers and 12 busy processes on one CPU | 1 to 3.2 s | 0.06 to 0.16 s (20 jobs) |
+| First SIGTERM, 64 ranks of 64 threads in `sigwait` | 5.0 s, with SIGKILL | 0.07 s |
+| Handlers start, 600 starting workers and 12 busy processes on one CPU | 1 to 3.2 s | 0.15 to 0.38 s (9 jobs) |
 | End of 128 busy threads, relative to the next lock holder | 2.2 to 5.4 s after | 2.0 s before |
 
 ## Rejected without a build
@@ -38,9 +38,12 @@ That replaced the stop, the scan of all processes, the probing of new process ID
 
 The first version started the grace period after one walk. A parent that dies at once passes its children to the launcher before they are listed, so that walk can miss whole subtrees. Walks now repeat until one finds nothing.
 
+It also signaled each level as it found it, for the least delay. A model testing it showed that a [forwarding wrapper](bugs/forwarded-sigterm-kills-checkpoint-step.md) and a
+[pipeline](bugs/preempted-pipeline-ends-before-sigterm.md) then overtake the walk nearly every time. Each walk now lists the tree first, marks the descendants of a responding process before its signal, and signals responders first.
+
 ## Limits
 
-- The mark and the signal are two system calls. If the launcher loses its CPU between them, a worker that a surviving process starts meanwhile counts as a step, and gets only SIGKILL.
+- A worker that a surviving process starts between its mark and its signal counts as a step, and gets only SIGKILL. That is one system call apart, or below a responding ancestor as many as the job has responders.
 - A process that takes the signal with `signalfd`, is not the launcher's own child, and exits before the next walk, counts as having died of it. A step that it left in the background then gets SIGTERM.
 - A process with a real `RLIMIT_RTTIME`, or whose limits may not be changed, has its children listed before its signal instead.
 - If `hidepid` hides a parent, its children are found by a scan of the visible processes, or once they are orphans.

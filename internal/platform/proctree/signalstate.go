@@ -11,7 +11,9 @@ import (
 // signalState is what /proc/PID/status shows of a process and its SIGTERM.
 type signalState struct {
 	isCaught, isPending bool
-	isStopped           bool
+	// isLeftToThread means that the main thread blocks the signal, and has others, which may wait for it.
+	isLeftToThread bool
+	isStopped      bool
 	// isZombie means that all threads have exited.
 	isZombie bool
 }
@@ -23,7 +25,9 @@ func readSignalState(pid int) (state signalState, isVisible bool) {
 		case "State":
 			state.isStopped, state.isZombie = strings.HasPrefix(value, "T"), strings.HasPrefix(value, "Z")
 		case "Threads":
-			state.isZombie = state.isZombie && value == "1"
+			state.isZombie, state.isLeftToThread = state.isZombie && value == "1", value != "1"
+		case "SigBlk": // It follows Threads.
+			state.isLeftToThread = state.isLeftToThread && containsSIGTERM(value)
 		case "ShdPnd":
 			state.isPending = containsSIGTERM(value)
 		case "SigCgt":

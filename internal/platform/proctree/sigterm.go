@@ -51,21 +51,103 @@ func (s *sigtermSender) signalAllWorkers(ctx context.Context) (isIncomplete bool
 	return isIncomplete
 }
 
-// signalWorkers signals every process that one walk finds and that is no step.
+// worker is a process of one walk that is no step.
+type worker struct {
+	pid int
+	// added is nil if the process has had its SIGTERM.
+	added    *recipient
+	children []*worker
+	// hasResponder is set if the process or a descendant is known to respond to SIGTERM.
+	hasResponder, isMarked bool
+}
+
+// signalWorkers signals every process that one walk finds and that is no step. It lists them all first, so that the signals follow each other closely.
 func (s *sigtermSender) signalWorkers(ctx context.Context) {
-	var stoppedPIDs []int
+	root, stoppedPIDs := s.listWorkers(ctx)
+	for _, next := range root.orderSignals() {
+		next.markSubtree()
+		next.added.isSettled = syscall.Kill(next.pid, syscall.SIGTERM) != nil
+	}
+	// The job may be suspended. Children come first, so that no parent orphans a stopped group by its exit.
+	for _, pid := range slices.Backward(stoppedPIDs) {
+		_ = syscall.Kill(pid, syscall.SIGCONT)
+	}
+}
+
+// listWorkers adds the new workers to recipients. It also returns the IDs of those that may be stopped, parents first.
+func (s *sigtermSender) listWorkers(ctx context.Context) (root *worker, stoppedPIDs []int) {
+	root = new(worker)
+	workers := map[int]*worker{os.Getpid(): root}
 	s.tree.walk(func(level []process) []process {
 		if ctx.Err() != nil {
 			return nil
 		}
 		level = slices.DeleteFunc(level, s.isExempt)
-		stoppedPIDs = append(stoppedPIDs, s.signalLevel(level)...)
+		for _, found := range level {
+			next, parent := &worker{pid: found.pid}, workers[found.parentPID]
+			workers[found.pid], parent.children = next, append(parent.children, next)
+			if s.recipients[found.pid] != nil {
+				continue
+			}
+			state, isVisible := readSignalState(found.pid)
+			next.added = &recipient{isResponding: state.isCaught || state.isLeftToThread || isWaitingForSignal(found.pid)}
+			if s.recipients[found.pid] = next.added; state.isCaught {
+				next.added.nestedTree = findNestedTree(found.pid)
+			}
+			if state.isStopped || !isVisible {
+				stoppedPIDs = append(stoppedPIDs, found.pid)
+			}
+		}
 		return level
 	})
-	// The job may be suspended. Children come first, so that no parent orphans a stopped group by its exit.
-	for _, pid := range slices.Backward(stoppedPIDs) {
-		_ = syscall.Kill(pid, syscall.SIGCONT)
+	return root, stoppedPIDs
+}
+
+// orderSignals returns the new workers below w. None must act on the end of another before it has its own signal. So a parent precedes
+// its children, and those that respond precede those that die. Among siblings the newest is first, because that is a pipeline's consumer.
+func (w *worker) orderSignals() []*worker {
+	w.findResponders()
+	var first, last []*worker
+	for _, next := range w.appendDescendants(nil) {
+		if next.added != nil && next.hasResponder {
+			first = append(first, next)
+		} else if next.added != nil {
+			last = append(last, next)
+		}
 	}
+	return append(first, last...)
+}
+
+func (w *worker) findResponders() bool {
+	w.hasResponder = w.added != nil && w.added.isResponding
+	for _, child := range w.children {
+		w.hasResponder = child.findResponders() || w.hasResponder
+	}
+	return w.hasResponder
+}
+
+func (w *worker) appendDescendants(ordered []*worker) []*worker {
+	for _, child := range slices.Backward(w.children) {
+		ordered = child.appendDescendants(append(ordered, child))
+	}
+	return ordered
+}
+
+// markSubtree precedes the signal of w. A process that responds may forward the signal to its descendants before they get their own.
+func (w *worker) markSubtree() {
+	if w.added != nil && w.added.isResponding && !w.isMarked {
+		for _, descendant := range w.appendDescendants(nil) {
+			descendant.setMark()
+		}
+	}
+	w.setMark()
+}
+
+func (w *worker) setMark() {
+	if w.added != nil && !w.isMarked && setOriginMark(w.pid) != nil {
+		w.added.isUnmarked, w.added.earlyChildren = true, new(childLister).listChildren(w.pid)
+	}
+	w.isMarked = true
 }
 
 // isExempt reports whether a process and its descendants are steps, may turn out to be, or belong to a nested Tree.
@@ -81,40 +163,6 @@ func (s *sigtermSender) isExempt(child process) bool {
 		origin = parent
 	}
 	return origin != nil && (origin.isResponding || !origin.isSettled)
-}
-
-// signalLevel returns the IDs of the new recipients that may be stopped. It reads all dispositions first, so that the signals follow each other closely.
-// Those that respond come first: none must take the death of its pipeline's producer for the end of its input.
-func (s *sigtermSender) signalLevel(level []process) (stoppedPIDs []int) {
-	var respondingPIDs, otherPIDs []int
-	for _, worker := range level {
-		if s.recipients[worker.pid] != nil {
-			continue
-		}
-		state, isVisible := readSignalState(worker.pid)
-		added := &recipient{isResponding: state.isCaught || isWaitingForSignal(worker.pid)}
-		if state.isCaught {
-			added.nestedTree = findNestedTree(worker.pid)
-		}
-		if state.isStopped || !isVisible {
-			stoppedPIDs = append(stoppedPIDs, worker.pid)
-		}
-		if s.recipients[worker.pid] = added; added.isResponding {
-			respondingPIDs = append(respondingPIDs, worker.pid)
-		} else {
-			otherPIDs = append(otherPIDs, worker.pid)
-		}
-	}
-	// A pipeline's consumer is newer than its producer.
-	slices.Reverse(otherPIDs)
-	for _, pid := range slices.Concat(respondingPIDs, otherPIDs) {
-		added := s.recipients[pid]
-		if setOriginMark(pid) != nil {
-			added.isUnmarked, added.earlyChildren = true, new(childLister).listChildren(pid)
-		}
-		added.isSettled = syscall.Kill(pid, syscall.SIGTERM) != nil
-	}
-	return stoppedPIDs
 }
 
 // updateRecipient settles a recipient that has exited, or that lives although the signal is no longer pending.
