@@ -9,14 +9,18 @@ A second bootstrap also replaces a store, and did neither. Omitted members went 
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Who stops omitted members? | The new store, once it has served: they dial a former voter, and hear its generation. Brokers probe the members of their file | A check in `member bootstrap`, which runs on a member and sees one certificate. A check in `cert issue`, which a restore on new machines runs before it can deny the old ones. A new administrator's command, which nothing could make a member wait for |
+| Who stops omitted members? | The new store, once it has served: they dial a former voter, and hear its generation. Brokers probe the members of a newer file | A check in `member bootstrap`, which runs on a member and sees one certificate. A check in `cert issue`, which a restore on new machines runs before it can deny the old ones. A new administrator's command, which nothing could make a member wait for |
 | Does a bootstrapped sole voter stop others? | No | Yes: `TestBootstrapOfOneVoterStopsNoOther` showed one machine with a wrong file stopping a healthy store |
 | Who records the generation? | Brokers, schedulers and administrator's clients, in their roster files | `member bootstrap`, in the cluster file. Bootstrapping one member of a live store is harmless today, and would then write a generation that stops that store at the next copy of the file. The data directories, which are what gets replaced |
 | Is a restored store's saved generation a minimum too? | No. The members' files name it | Yes: an operator who has moved back both disks and files returns the brokers by restarting them |
-| What ends a saved minimum? | A change of `store_generation` | A file that names the lower generation: after a restore and then a bootstrap, every file does |
+| What ends a saved minimum? | A change of `store_generation`, or of the file's members | A file that names the lower generation: after a restore and then a bootstrap, every file does |
 | How does a restore exceed a bootstrap's wrong clock? | Brokers report their minimum to empty members | Refusing higher bootstrapped generations where a file names the store. Members could then not tell that from an intended bootstrap after a restore |
 
-Brokers now save every roster. That of a store whose members never changed has no members, because it would outrank a newer cluster file after a restart.
+Brokers now save every roster, with the members of their cluster file. If those have changed at the next start, the file is the newer one, and the saved members are dropped.
+
+## Wrong guesses
+
+A model found three regressions in the first version: [a probe of an older file's members](bugs/probe-moves-brokers-to-trial.md), [a sole voter's generation as a minimum](bugs/sole-bootstrap-locks-out-broker.md), and [a roster file without a checksum](bugs/damaged-broker-roster-halts-store.md).
 
 ## Costs and limits
 

@@ -8,6 +8,7 @@ import (
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 func buildRoster(store kv.StoreID, generation, version uint64, names string) *wire.Roster {
@@ -118,13 +119,36 @@ func TestRestartedBrokerLearnsRosterOfEarlierStore(t *testing.T) {
 func TestBrokerLeavesHealthyParentForSuccessorOnMembersOfItsFile(t *testing.T) {
 	for _, members := range []string{"kv4 kv5 kv6", "kv3"} {
 		w := newTestWorld(t)
-		w.startSuccessor("kv1", 1, 5, "kv1 kv3")
-		names := strings.Fields(members)
-		w.startBroker("b2", broker.Config{Name: "b2", Roster: buildRoster(1, 5, 0, "kv1 kv3")}, names...)
-		w.startBroker("leaf", broker.Config{}, "b2")
+		w.startSuccessor("kv1", 1, 5, "kv1 kv3").announceRoster(buildRoster(1, 5, 0, "kv1 kv3"))
+		leaf, names := w.startBroker("leaf", broker.Config{Name: "b2"}, "kv1", "kv3"), strings.Fields(members)
+		w.expectLeafStore(1)
+		config := broker.Config{Name: "b2", Random: w.Random}
+		for _, name := range names {
+			config.Parents = append(config.Parents, event.Endpoint{Name: name, Address: name, Service: event.ServiceStore})
+		}
+		config.Server.Logger = discardLogger
+		leaf.Reconfigure(config)
 		w.expectLeafStore(1)
 		w.startSuccessor(names[0], 2, 6, members)
 		w.Run(15 * time.Second)
 		w.expectLeafStore(2)
 	}
+}
+
+func TestBrokerKeepsHealthyParentBesideTrialOnMembersOfItsOlderFile(t *testing.T) {
+	w := newTestWorld(t)
+	w.startSuccessor("kv4", 1, 5, "kv4 kv5 kv6")
+	w.startBroker("leaf", broker.Config{Roster: buildRoster(1, 5, 9, "kv4 kv5 kv6")}, "kv1", "kv2", "kv3")
+	w.expectLeafStore(1)
+	w.startSuccessor("kv1", 2, 6, "kv1 kv2 kv3")
+	w.Run(time.Minute)
+	w.expectLeafStore(1)
+}
+
+func TestRestartedBrokerRefusesStoreOfOneMachine(t *testing.T) {
+	w := newTestWorld(t)
+	w.startSuccessor("kv1", 2, 6, "kv1")
+	w.startSuccessor("kv2", 1, 5, "kv1 kv2 kv3")
+	w.startBroker("leaf", broker.Config{Roster: buildRoster(1, 5, 0, "kv1 kv2 kv3")}, "kv1", "kv2", "kv3")
+	w.expectLeafStore(1)
 }

@@ -72,3 +72,9 @@ func TestBootstrappedStoreStopsOmittedMembers(t *testing.T) {
 		t.Errorf("the roster is %+v, expected IsBootstrapped", kept.health.Roster)
 	}
 }
+
+func TestBootstrappedSoleVoterSetsNoMinGeneration(t *testing.T) {
+	if roster := startTestCluster(t, 1, 1).waitForLeader().health.Roster; roster.Generation == 0 || roster.GetMinGeneration() != 0 {
+		t.Errorf("the roster is %+v, expected a generation that is no minimum", roster)
+	}
+}

@@ -26,7 +26,7 @@ func (r *Replica) GetRoster() *wire.Roster {
 		return r.roster
 	}
 	r.roster, r.rosterInputs = &wire.Roster{Store: inputs.store, Generation: inputs.generation, Version: known.Version}, inputs
-	r.roster.IsBootstrapped = inputs.generation > 0 && r.disk.Durable.OriginTerm == 0
+	r.roster.IsBootstrapped = inputs.generation > 0 && r.disk.Durable.OriginTerm == 0 && known.CountVoters() > 1
 	r.roster.Denials, _ = applied.Denials.Merge(config.FileDenials)
 	for _, member := range known.List {
 		if known.IsConfirmed {

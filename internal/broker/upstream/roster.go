@@ -67,11 +67,12 @@ func (u *Upstream) skipsParent(index int) bool {
 	return u.config.isFormerMember(index) && (completedPassCount == 0 || (index+completedPassCount)%u.config.formerMemberCount != 0)
 }
 
-// probeFileMember dials the next member of the cluster file, while that differs from the roster and a member is a healthy parent.
-// The file may be the newer one, and describe a store that has replaced the parent's. The probe takes no candidate's place.
+// probeFileMember dials the next member of the cluster file, while a member is a healthy parent, and the file is newer than the roster and differs from it.
+// It may describe a store that has replaced the parent's. The members of an older file may run a trial. The probe takes no candidate's place.
 func (u *Upstream) probeFileMember(now time.Duration) {
 	listed := u.fileConfig.Parents
-	if u.config.formerMemberCount == 0 && len(u.config.Parents) == len(listed) || now < u.nextProbeTime || u.overdueCandidate != nil || u.parent.IsToRelay() {
+	isAsInRoster := u.config.formerMemberCount == 0 && len(u.config.Parents) == len(listed)
+	if !u.isFileNewer || isAsInRoster || now < u.nextProbeTime || u.overdueCandidate != nil || u.parent.IsToRelay() {
 		return
 	}
 	u.probeCount++
@@ -82,6 +83,17 @@ func (u *Upstream) probeFileMember(now time.Duration) {
 	}
 }
 
+// listMemberNames returns the sorted names of the Parents that are no relays.
+func (c *Config) listMemberNames() (names []string) {
+	for _, parent := range c.Parents {
+		if !parent.IsRelay {
+			names = append(names, parent.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // handleRoster trusts only the parent, whose store has passed checkStore.
 func (u *Upstream) handleRoster(l *Link, received *wire.Roster) {
 	previous := u.roster
@@ -90,6 +102,9 @@ func (u *Upstream) handleRoster(l *Link, received *wire.Roster) {
 	}
 	if u.roster = previous.Follow(received); u.roster == previous {
 		return
+	}
+	if previousNames := wire.ListNames(previous.ListMembers(0)); previousNames != nil && !slices.Equal(previousNames, wire.ListNames(u.roster.Members)) {
+		u.isFileNewer = false
 	}
 	u.callbacks.AdoptRoster(u.roster)
 	if next := u.fileConfig.applyRoster(u.roster); !slices.Equal(next.Parents, u.config.Parents) || next.formerMemberCount != u.config.formerMemberCount {

@@ -26,7 +26,7 @@ func (u *Upstream) checkStore(l *Link, offered wire.Succession) error {
 		return errors.New("it runs release 0.8.0, which reports no generation; upgrade it")
 	case offered.Generation < minGeneration:
 		return fmt.Errorf("its store has generation %d, and was replaced by one of generation %d; "+
-			"if it is the store in use, set store_generation = %[1]d in the cluster file, give this broker that file, and restart it", offered.Generation, minGeneration)
+			"if it is the store in use, give this broker the members' cluster file, delete its file NAME.roster.json, and restart it", offered.Generation, minGeneration)
 	}
 	learnedNames := wire.ListNames(u.roster.ListMembers(u.config.StoreGeneration))
 	isLearnedSuccessor := learnedNames != nil && offered.Generation > u.roster.Generation && countShared(offered, learnedNames) > len(learnedNames)/2
@@ -37,15 +37,13 @@ func (u *Upstream) checkStore(l *Link, offered wire.Succession) error {
 	case findEndpoint(u.fileConfig.Parents, l.GetParentName()) < 0 && l.store != u.roster.Store:
 		return fmt.Errorf("the broker knows it only as a member of store %s, which its store does not succeed; "+
 			"if that is the store in use, copy the current cluster file to this broker, and reload it", u.roster.Store)
-	case offered.Generation == minGeneration, offered.Members == "", u.head.Store == 0:
+	case offered.Generation == minGeneration, offered.Members == "":
+		return nil
+	case u.head.Store == 0 && (u.roster == nil || l.store == u.roster.Store || len(strings.Fields(offered.Members)) > 1):
+		// A starting broker has no store to lose. But if it has known one, a single machine is too weak a sign that this was replaced.
 		return nil
 	}
-	var listedNames []string
-	for _, parent := range u.fileConfig.Parents {
-		if !parent.IsRelay {
-			listedNames = append(listedNames, parent.Name)
-		}
-	}
+	listedNames := u.fileConfig.listMemberNames()
 	if sharedCount := countShared(offered, listedNames); sharedCount <= len(listedNames)/2 {
 		return fmt.Errorf("its store of generation %d has only %d of the %d members in the cluster file; copy the current file to this broker, and reload it",
 			offered.Generation, sharedCount, len(listedNames))

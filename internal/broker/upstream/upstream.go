@@ -115,6 +115,8 @@ type Upstream struct {
 	// fileConfig is dialer.config before roster was applied. roster may be nil.
 	fileConfig Config
 	roster     *wire.Roster
+	// isFileNewer means that the cluster file's members have changed since the roster's did.
+	isFileNewer bool
 	// refusedStore is the last store whose refusal was logged.
 	refusedStore kv.StoreID
 
@@ -161,6 +163,8 @@ type Upstream struct {
 // New returns an Upstream without links. head is the broker's, and background paces the input of the bulk link.
 func New(loop event.Loop, config Config, head *server.Head, background *event.BackgroundQueue, callbacks Callbacks) *Upstream {
 	u := &Upstream{callbacks: callbacks, background: background, fileConfig: config, roster: config.Roster}
+	// A saved roster has no members if those of the cluster file have changed since.
+	u.isFileNewer = u.roster != nil && len(u.roster.Members) == 0
 	u.dialer = &dialer{loop: loop, config: config.applyRoster(u.roster), head: head, observer: u, answerQuery: callbacks.AnswerQuery}
 	u.timer = loop.NewTimer(u.updateLinks)
 	u.announcements.init(loop, callbacks.ApplyAnnouncement)
@@ -266,6 +270,7 @@ func (u *Upstream) GetNewestVersion() uint64 { return u.standbys.getNewestVersio
 
 // Reconfigure adopts config, except its Roster, and keeps the links to the parents that are still listed.
 func (u *Upstream) Reconfigure(config Config) {
+	u.isFileNewer = u.isFileNewer || !slices.Equal(config.listMemberNames(), u.fileConfig.listMemberNames())
 	u.fileConfig, config = config, config.applyRoster(u.roster)
 	u.CloseLinksExcept(config.Parents)
 	if !slices.Equal(config.Parents, u.config.Parents) {

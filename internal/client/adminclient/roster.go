@@ -23,7 +23,7 @@ import (
 // rosterCache holds what the copies of a Client have learned from the store. It is safe for concurrent use.
 type rosterCache struct {
 	current atomic.Pointer[wire.Roster]
-	// lastStamp, which may be nil, is never replaced by one of a lower generation.
+	// lastStamp, which may be nil, is never replaced by one below its MinGeneration.
 	lastStamp atomic.Pointer[admin.RosterStamp]
 	// file has no Path if nothing is saved.
 	file       rosterfile.File
@@ -69,7 +69,7 @@ func (c *Client) buildCondition(request admin.Request) admin.StoreCondition {
 	}
 	condition := admin.StoreCondition{Store: c.boundStore, MinGeneration: c.roster.current.Load().GetMinGeneration()}
 	if stamp := c.roster.lastStamp.Load(); stamp != nil && stamp.AcceptsCondition {
-		condition.MinGeneration = max(condition.MinGeneration, stamp.Generation)
+		condition.MinGeneration = max(condition.MinGeneration, stamp.MinGeneration)
 	}
 	return condition
 }
@@ -78,7 +78,7 @@ func (c *Client) buildCondition(request admin.Request) admin.StoreCondition {
 func (r *rosterCache) recordStamp(stamp *admin.RosterStamp) bool {
 	for {
 		last := r.lastStamp.Load()
-		if stamp.Generation < r.current.Load().GetMinGeneration() || last != nil && stamp.Generation < last.Generation {
+		if stamp.Generation < r.current.Load().GetMinGeneration() || last != nil && stamp.Generation < last.MinGeneration {
 			return false
 		} else if r.lastStamp.CompareAndSwap(last, stamp) {
 			return true

@@ -39,8 +39,12 @@ func (s *Server) encodeRosterStamp() []byte {
 		return nil
 	}
 	roster, acceptsCondition := s.GetRoster(), s.Pipeline.Applied.Snapshot.Level >= statemachine.LevelIntegrity
+	minGeneration := roster.GetMinGeneration()
+	if s.Disk.Durable.OriginTerm > 0 {
+		minGeneration = roster.Generation
+	}
 	data, err := json.Marshal(admin.RosterStamp{
-		Store: roster.Store, Generation: roster.Generation, Version: roster.Version,
+		Store: roster.Store, Generation: roster.Generation, Version: roster.Version, MinGeneration: minGeneration,
 		AcceptsCondition: acceptsCondition, IsBootstrapped: acceptsCondition && roster.IsBootstrapped,
 	})
 	if err != nil {

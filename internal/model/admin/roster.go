@@ -23,6 +23,8 @@ type RosterStamp struct {
 	Store      kv.StoreID `json:"store"`
 	Generation uint64     `json:"generation"`
 	Version    uint64     `json:"version"`
+	// MinGeneration is Generation, or 0 for a bootstrapped sole voter. A running client uses no store below it.
+	MinGeneration uint64 `json:"min_generation,omitempty"`
 	// AcceptsCondition means that every member can decode RequestFrame.Condition. IsBootstrapped implies it.
 	AcceptsCondition bool `json:"accepts_condition,omitempty"`
 	IsBootstrapped   bool `json:"bootstrapped,omitempty"`

@@ -88,7 +88,8 @@ type Roster struct {
 	Version uint64         `json:"version"`
 	Members []RosterMember `json:"members"`
 	Denials Denials        `json:"denials"`
-	// IsBootstrapped means that a bootstrap chose Generation, so no cluster file need name it. It is sent from RevisionIntegrity on.
+	// IsBootstrapped means that a bootstrap chose Generation, so no cluster file need name it, and that the store has several voters.
+	// A sole voter may be one machine's mistake. It is sent from RevisionIntegrity on.
 	IsBootstrapped bool `json:"bootstrapped,omitempty"`
 }
 
@@ -123,10 +124,10 @@ func (m *Roster) LimitToRevision(revision uint32) *Roster {
 
 // IsOutdatedBy reports whether the members of next, which is of the store in use, replace those of m. m may be nil.
 func (m *Roster) IsOutdatedBy(next *Roster) bool {
-	if m == nil || len(m.Members) == 0 || next.Store != m.Store {
+	if m == nil || next.Store != m.Store {
 		return true
 	}
-	return next.Version > m.Version || next.Version == m.Version && next.IsBootstrapped && !m.IsBootstrapped
+	return next.Version > m.Version || next.Version == m.Version && (len(m.Members) == 0 || next.IsBootstrapped && !m.IsBootstrapped)
 }
 
 // Follow returns the later list of members with the denials of both, or m itself if next adds nothing. m may be nil.

@@ -2,9 +2,11 @@
 package rosterfile
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -30,17 +32,26 @@ type File struct {
 	Path string
 	// Scope identifies the cluster file. A roster that was saved with another Scope is ignored.
 	Scope string
-	// ClusterGeneration is the store_generation of the cluster file. A change of it is a decision, so it ends a saved wire.Roster.GetMinGeneration.
+	// ClusterGeneration and ClusterMembers are from the cluster file. A change of either since the save is a decision, and ends
+	// wire.Roster.GetMinGeneration. Other members also take precedence over the saved ones.
 	ClusterGeneration uint64
-	// ClusterMembers holds the names in the cluster file. A store that has always had those is saved without members, so a later file takes precedence.
-	ClusterMembers []string
+	ClusterMembers    []string
 }
 
 type contents struct {
-	Format            int    `json:"format"`
-	Scope             string `json:"scope"`
-	ClusterGeneration uint64 `json:"cluster_generation,omitempty"`
+	Format            int      `json:"format"`
+	Scope             string   `json:"scope"`
+	ClusterGeneration uint64   `json:"cluster_generation,omitempty"`
+	ClusterMembers    []string `json:"cluster_members,omitempty"`
 	wire.Roster
+}
+
+// checksumKey starts the last field of a file. Release 0.9.0 wrote none.
+const checksumKey = `,"checksum":`
+
+// appendChecksum completes fields, which is a JSON object without its closing brace.
+func appendChecksum(fields []byte) []byte {
+	return fmt.Appendf(slices.Clip(fields), "%s%d}\n", checksumKey, crc32.ChecksumIEEE(fields))
 }
 
 // Load returns nil if no roster was saved with f.Scope.
@@ -64,6 +75,14 @@ func (f File) Load() (*wire.Roster, error) {
 	} else if saved.Scope != f.Scope {
 		return nil, nil
 	}
+	// The version can stop the store, as wire.Evidence, so it counts only with a checksum.
+	if fields, _, hasChecksum := bytes.Cut(data, []byte(checksumKey)); !hasChecksum {
+		saved.Version, saved.IsBootstrapped = 0, false
+	} else if !bytes.Equal(appendChecksum(fields), data) {
+		return nil, fmt.Errorf("roster file %q does not match its checksum", f.Path)
+	} else if !slices.Equal(saved.ClusterMembers, slices.Sorted(slices.Values(f.ClusterMembers))) {
+		saved.Members, saved.IsBootstrapped = nil, false
+	}
 	saved.Denials, _ = wire.Denials{}.Merge(saved.Denials)
 	saved.IsBootstrapped = saved.IsBootstrapped && saved.ClusterGeneration == f.ClusterGeneration
 	return &saved.Roster, nil
@@ -71,11 +90,7 @@ func (f File) Load() (*wire.Roster, error) {
 
 // Save replaces the file atomically and durably.
 func (f File) Save(roster *wire.Roster) error {
-	saved := contents{format, f.Scope, f.ClusterGeneration, *roster}
-	if roster.Version == 0 && slices.Equal(slices.Sorted(slices.Values(wire.ListNames(roster.Members))), slices.Sorted(slices.Values(f.ClusterMembers))) {
-		saved.Members = nil
-	}
-	data, err := json.Marshal(saved)
+	data, err := json.Marshal(contents{format, f.Scope, f.ClusterGeneration, slices.Sorted(slices.Values(f.ClusterMembers)), *roster})
 	if err != nil {
 		return err
 	}
@@ -84,7 +99,7 @@ func (f File) Save(roster *wire.Roster) error {
 		return err
 	}
 	defer directory.Close()
-	if err := renameio.WriteFile(f.Path, append(data, '\n'), 0o644, renameio.WithTempDir(directory.Name())); err != nil {
+	if err := renameio.WriteFile(f.Path, appendChecksum(data[:len(data)-1]), 0o644, renameio.WithTempDir(directory.Name())); err != nil {
 		return err
 	}
 	return directory.Sync()

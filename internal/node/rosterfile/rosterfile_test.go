@@ -1,22 +1,52 @@
 package rosterfile
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
 	"holloway.example/rootcast/internal/model/wire"
 )
 
-func TestBootstrapGenerationLastsUntilClusterFileNamesAnother(t *testing.T) {
+func saveRoster(t *testing.T) File {
 	file := File{Path: filepath.Join(t.TempDir(), "b1"+Extension), ClusterGeneration: 4, ClusterMembers: []string{"kv2", "kv1"}}
-	roster := &Roster{Store: 1, Generation: 6, Members: []wire.RosterMember{{Name: "kv1"}, {Name: "kv2"}}, IsBootstrapped: true}
-	if err := file.Save(roster); err != nil {
+	if err := file.Save(&Roster{Store: 1, Generation: 6, Version: 2, Members: []wire.RosterMember{{Name: "kv3"}}, IsBootstrapped: true}); err != nil {
 		t.Fatal(err)
 	}
-	for clusterGeneration, expected := range map[uint64]uint64{4: 6, 5: 0} {
-		file.ClusterGeneration = clusterGeneration
-		if loaded, err := file.Load(); err != nil || loaded.GetMinGeneration() != expected || loaded.ListMembers(0) != nil {
-			t.Errorf("with store_generation %d, Load returned %+v, %v; expected the minimum %d, and no members", clusterGeneration, loaded, err, expected)
+	return file
+}
+
+func TestBootstrapGenerationLastsUntilClusterFileChanges(t *testing.T) {
+	path := saveRoster(t).Path
+	for _, test := range []struct {
+		file                File
+		expectedGeneration  uint64
+		expectedMemberCount int
+	}{
+		{File{Path: path, ClusterGeneration: 4, ClusterMembers: []string{"kv1", "kv2"}}, 6, 1},
+		{File{Path: path, ClusterGeneration: 5, ClusterMembers: []string{"kv1", "kv2"}}, 0, 1},
+		{File{Path: path, ClusterGeneration: 4, ClusterMembers: []string{"kv1", "kv4"}}, 0, 0},
+	} {
+		if loaded, err := test.file.Load(); err != nil || loaded.GetMinGeneration() != test.expectedGeneration || len(loaded.Members) != test.expectedMemberCount || loaded.Version != 2 {
+			t.Errorf("Load returned %+v, %v; expected version 2 and %+v", loaded, err, test)
 		}
+	}
+}
+
+func TestNoFlippedBitBecomesEvidence(t *testing.T) {
+	file := saveRoster(t)
+	data, err := os.ReadFile(file.Path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * len(data) {
+		data[bit/8] ^= 1 << (bit % 8)
+		if err := os.WriteFile(file.Path, data, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if loaded, _ := file.Load(); loaded != nil && (loaded.Version != 0 || loaded.GetMinGeneration() != 0) {
+			t.Fatalf("Load of %q returned %+v, expected no version and no minimum", data, loaded)
+		}
+		data[bit/8] ^= 1 << (bit % 8)
 	}
 }
