@@ -24,7 +24,8 @@ A model found three regressions in the first version: [a probe of an older file'
 
 ## Costs and limits
 
-- A trial bootstrap of several voters, with the live authority and one live voter's machine, now stops the live store. Before, both served.
+- A trial bootstrap of several voters, with the live authority and one live voter's machine, now stops the live store until a forced recovery, as a trial restore does. Before, both served.
+  The members cannot tell it from an intended bootstrap. A stop that ended with the voter's report would let omitted members acknowledge commits whenever that one voter is down.
 - If a bootstrap shares no machine with the old store, or has one voter, the old members hear nothing. Brokers with the old file stay with them until they are denied.
 - Old disks still resume their store among themselves, unless the file names the generation. Only a broker or a client that never used the new store accepts it.
 - A clock that was ahead at a bootstrap still outranks a restore during which no broker runs, unless the backup or the administrator's roster is of that store.

@@ -37,5 +37,7 @@ Both proofs compare only committed data, and neither has a timeout. A client sen
 - A connection to a parent that is behind costs one `ReadIndex`, for which its first commits wait. A subscriber gets up to 1 KiB at each connection and each change of leader.
 - Brokers without evidence can commit to the rolled-back store until one with evidence connects. A forced recovery keeps those commits.
 - A broker's version is in memory only. After a restart, its roster is its only evidence.
-- A version is checked only by `ReadIndex` if it precedes the last 64 timelines or feature level 8, or if a node of release 0.9.0 is between the broker and the members.
+- A commit's reply has no timeline, since it precedes the publication of its version. Until the announcement follows, that version is checked only by `ReadIndex`.
+  A model showed the gap with announcements that were 5 s late, and another broker that committed first. Closing it needs the timeline from the apply worker in each early reply, at every hop, which was not built.
+- A version is also checked only by `ReadIndex` if it precedes the last 64 timelines or feature level 8, or if a node of release 0.9.0 is between the broker and the members.
   The same holds if the leader itself is restored with its memory and stays the leader.
