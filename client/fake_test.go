@@ -121,7 +121,7 @@ func newRequest(messageType wire.Type) wire.Message {
 	requests := []wire.Message{
 		new(wire.Read), new(wire.WaitKey), new(wire.List), new(wire.ReadValue), new(wire.Pin),
 		new(wire.Commit), new(wire.ReadIndex), new(wire.Arrive), new(wire.Status), new(wire.Renew), new(wire.Withdraw),
-		new(wire.Watch), new(wire.Fence), new(wire.GatherRecall),
+		new(wire.Watch), new(wire.Fence), new(wire.GatherRecall), new(wire.GatherReceipt),
 	}
 	return requests[slices.IndexFunc(requests, func(request wire.Message) bool { return request.Type() == messageType })]
 }

@@ -17,7 +17,7 @@ None of those was built.
 **Chosen.** The release copies the values into the barrier table, which is replicated and in checkpoints. Each client sends a receipt without waiting, and its broker merges a second of them into one commit, which takes no version.
 A late rank recalls the values: the state machine puts them at one version and deletes them at the next, so the ordinary listing and its caches do the rest. Ranks that are late together share that version, and a round is recalled at most every 5 s.
 
-**Bounds.** The values use the heap that is reserved for leases, and yield to those. The user with the most bytes loses its oldest round first. The next release of the name drops a round, and so does a deletion of its prefix. That covers lost receipts, and clients of 0.9.0, which send none.
+**Bounds.** The values use the heap that is reserved for leases, and yield to those. The user with the most bytes loses its oldest round first. The next release of the name drops a round, and so does a deletion of its prefix. That covers lost receipts, calls whose round a saved session may repeat, and clients of 0.9.0, which send none.
 
 **Cost.** `BenchmarkAllgatherRelease`, the puts and the release of 1,000 values of 1 KiB, took 4.6, 5.2 and 5.1 ms before, and 6.6, 6.6 and 6.1 ms after, in alternating runs on a busy machine. A call gains one write to its socket, and no wait. A broker sends at most one more commit a second.
 

@@ -32,7 +32,9 @@ func (s *Session) Allgather(ctx context.Context, name string, rank, size int, va
 // runGatherRound returns no values and no error if the store lost a value of the round. Every rank then sees that.
 func (s *Session) runGatherRound(ctx context.Context, name string, rank, size int, value []byte, runFence FenceRunner) ([][]byte, error) {
 	barrier, err := s.NewBarrier(name, rank, size)
-	if err == nil && barrier.resumption.Kind != 0 {
+	// The session's State had this round, so a process that restores it may need the values again.
+	mayBeSaved := barrier.resumption.Kind != 0
+	if err == nil && mayBeSaved {
 		err = barrier.FindRound(ctx)
 	}
 	if err != nil {
@@ -62,12 +64,12 @@ func (s *Session) runGatherRound(ctx context.Context, name string, rank, size in
 		return nil, newBarrierError(name, fmt.Sprintf("completed with the value of another call of rank %d", rank), new(wire.Missing))
 	}
 	switch {
-	case values != nil:
+	case values != nil && !mayBeSaved:
 		s.sendGatherReceipt(ctx, name, rank, token)
 	case kv.IsRetryable(err):
 		// The rank has counted, so the next call must read this round's values instead of joining the next round.
 		barrier.resumeRound(barrier.round)
-	case err == nil:
+	case values == nil && err == nil:
 		// The repetition keeps the ticket, so that a process that restores the state from before this round finds it too.
 		barrier.resumeRound(joinedRound{position: token.Version, ticket: barrier.round.ticket, isSince: true})
 	}
