@@ -32,6 +32,10 @@ func (h *connectionHandler) HandleClose(error) { h.server.connections.remove(h.c
 // HandleFrame closes the connection on a protocol violation.
 func (h *connectionHandler) HandleFrame(frame []byte) {
 	s, c := h.server, h.connection
+	// The server's owner may have closed c while it handled this frame. Only a revoked user is still answered.
+	if c.isClosed && c.account == nil {
+		return
+	}
 	messageType, id, body, err := wire.SplitFrame(frame)
 	if err == nil {
 		c.usage.countRequest(messageType, len(frame))
