@@ -22,6 +22,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The leader admits merged commits](fence-admission.md)
 - [What bounds the reads of a start of a million ranks](exchange-reads-at-12000.md)
 - [Wide reads of many leaves at once](wide-reads.md)
+- [Sending SIGTERM without stopping the tree](sigterm-without-stopping.md)
+- [Each part of a merged commit is decided once](deciding-parts.md)
+- [How late ranks get an allgather's values](retained-allgather-values.md)
 
 ## The data model
 
@@ -63,6 +66,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [How a busy loop waits](polling.md)
 - [A thread for log writes](log-write-thread.md)
 - [The duration of a build](parallel-builds.md)
+- [One cost for each command](command-cost.md)
 
 ## Brokers and reads
 
@@ -76,6 +80,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A leaf's second link: to other relays, or to a member](second-link.md)
 - [Reloading the cluster file](reload.md)
 - [What else a read costs](broker-cpu.md)
+- [Bounded work in one callback](bounded-callbacks.md)
 
 ## Flow control
 
@@ -111,6 +116,10 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [An announcement committed the wrong entry](announced-commit.md)
 - [Bugs in the Raft driver](member-bugs.md)
 - [Suspected losses in recovery](recovery-leads.md)
+- [Evidence of a lost commit](recovery-evidence.md)
+- [How brokers prove a rollback](broker-evidence.md)
+- [A bootstrap replaces a store](bootstrap-replacement.md)
+- [Transfers when memory is short](spooled-transfers.md)
 
 ## Clients and gateways
 
@@ -126,6 +135,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A failure ends a Redis connection that may have unsent commands](redis-failed-pipelines.md)
 - [Supervising processes, and logs that cannot stop a node](process-supervision.md)
 - [Sending SIGTERM to a stopped tree](sigterm-to-a-stopped-tree.md)
+- [One owner for a round's outcome](round-outcomes.md)
 
 ## Operations and structure
 
