@@ -45,5 +45,5 @@ It also signaled each level as it found it, for the least delay. A model testing
 
 - A worker that a surviving process starts between its mark and its signal counts as a step, and gets only SIGKILL. That is one system call apart, or below a responding ancestor as many as the job has responders.
 - A process that takes the signal with `signalfd`, is not the launcher's own child, and exits before the next walk, counts as having died of it. A step that it left in the background then gets SIGTERM.
-- A process with a real `RLIMIT_RTTIME`, or whose limits may not be changed, has its children listed before its signal instead.
+- A process with a real `RLIMIT_RTTIME`, or whose limits may not be changed, has its children listed before its signal instead, and [new orphans count as its steps](bugs/unmarked-rank-step-gets-sigterm.md).
 - If `hidepid` hides a parent, its children are found by a scan of the visible processes, or once they are orphans.

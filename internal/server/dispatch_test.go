@@ -9,7 +9,7 @@ import (
 func TestFrameOfClosedConnectionIsDropped(t *testing.T) {
 	h := newTestHost(func() time.Duration { return 1 }, Options{})
 	child, _ := h.connectPeer(childPeer).(*connectionHandler)
-	child.server.SetStore(0)
+	child.server.SetStore(0, Snapshot{}, 0)
 	if !child.connection.isClosed {
 		t.Fatal("the end of the store left the child's connection open")
 	}

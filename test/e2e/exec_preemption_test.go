@@ -10,12 +10,13 @@ import (
 
 func TestPreemption(t *testing.T) {
 	startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 2}).runParallelSubtests(map[string]func(*fixture){
-		"no other signal":              checkSIGTERMIsOnlySignal,
-		"blocked SIGTERM":              checkBlockingRankIsNotStopped,
-		"exit beside a barrier":        checkExitBesideBarrierKeepsPMI,
-		"cancellation after an exit":   func(f *fixture) { checkCancellationEndsGracePeriod(f, "exited/1/", "exit") },
-		"cancellation after an abort":  func(f *fixture) { checkCancellationEndsGracePeriod(f, "aborted/1/", "pmi cmd=abort; exit") },
-		"grace period above a timeout": checkExitedNodeOutlastsTimeout,
+		"no other signal":               checkSIGTERMIsOnlySignal,
+		"blocked SIGTERM":               checkBlockingRankIsNotStopped,
+		"step of a rank without a mark": checkUnmarkedRankKeepsStep,
+		"exit beside a barrier":         checkExitBesideBarrierKeepsPMI,
+		"cancellation after an exit":    func(f *fixture) { checkCancellationEndsGracePeriod(f, "exited/1/", "exit") },
+		"cancellation after an abort":   func(f *fixture) { checkCancellationEndsGracePeriod(f, "aborted/1/", "pmi cmd=abort; exit") },
+		"grace period above a timeout":  checkExitedNodeOutlastsTimeout,
 	})
 }
 
@@ -47,6 +48,19 @@ print(f"step status {os.waitpid(step, 0)[1]}, continued {signal.SIGCONT in signa
 	job.waitForOutput("started")
 	requireNoError(f.T, job.command.Process.Signal(syscall.SIGTERM))
 	job.requireExit(2, "step status 0, continued False;")
+}
+
+// checkUnmarkedRankKeepsStep has a rank whose real limit prevents the launcher's mark. Its child, in which the signal stays pending, delays the end of the walks.
+func checkUnmarkedRankKeepsStep(f *fixture) {
+	const script = `use POSIX; $| = 1;
+		unless (fork) { sigprocmask(SIG_BLOCK, POSIX::SigSet->new(SIGTERM)); print "started\n"; sleep 3; exit }
+		$SIG{TERM} = sub { $SIG{TERM} = "DEFAULT"; sigprocmask(SIG_SETMASK, POSIX::SigSet->new); fork or exec "sh", "-c", "sleep 1 && echo saved"; exit };
+		print "ready\n"; sleep 600`
+	job := f.startProgram(1, "rootcast", "exec", "-n", "1", "--pmix-helper=", "prlimit", "--rttime=1000000", "perl", "-e", script)
+	job.waitForOutput("started")
+	job.waitForOutput("ready")
+	requireNoError(f.T, job.command.Process.Signal(syscall.SIGTERM))
+	job.requireExit(2, "saved")
 }
 
 // preemptBesideBarrier preempts a job of two nodes. Rank 0 waits in a barrier, rank 1 runs exitHandler, and the ranks of node 1 run checkpointHandler.

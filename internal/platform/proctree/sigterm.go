@@ -19,6 +19,8 @@ type sigtermSender struct {
 	tree *Tree
 	// recipients has the processes that have had their SIGTERM, by ID.
 	recipients map[int]*recipient
+	// mayHaveUnmarkedStep is set while a recipient without a mark may respond.
+	mayHaveUnmarkedStep bool
 }
 
 type recipient struct {
@@ -39,12 +41,13 @@ func (t *Tree) HasSentSIGTERM() bool { return t.hasSentSIGTERM.Load() }
 // signalAllWorkers walks the tree until it finds no new worker. It reports whether a later call can find one.
 func (s *sigtermSender) signalAllWorkers(ctx context.Context) (isIncomplete bool) {
 	for previousCount := -1; previousCount < len(s.recipients); {
-		previousCount, isIncomplete = len(s.recipients), false
+		previousCount, isIncomplete, s.mayHaveUnmarkedStep = len(s.recipients), false, false
 		for pid, recipient := range s.recipients {
 			if !recipient.isSettled {
 				s.updateRecipient(pid, recipient)
 			}
 			isIncomplete = isIncomplete || !recipient.isSettled
+			s.mayHaveUnmarkedStep = s.mayHaveUnmarkedStep || recipient.isUnmarked && recipient.mayRespond()
 		}
 		s.signalWorkers(ctx)
 	}
@@ -162,8 +165,14 @@ func (s *sigtermSender) isExempt(child process) bool {
 	if parent != nil && parent.isUnmarked && !slices.Contains(parent.earlyChildren, child) {
 		origin = parent
 	}
-	return origin != nil && (origin.isResponding || !origin.isSettled)
+	if origin == nil && child.parentPID == os.Getpid() {
+		// Any new orphan may be the step of a process without a mark.
+		return s.mayHaveUnmarkedStep
+	}
+	return origin != nil && origin.mayRespond()
 }
+
+func (r *recipient) mayRespond() bool { return r.isResponding || !r.isSettled }
 
 // updateRecipient settles a recipient that has exited, or that lives although the signal is no longer pending.
 func (s *sigtermSender) updateRecipient(pid int, recipient *recipient) {

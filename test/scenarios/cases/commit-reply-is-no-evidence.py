@@ -20,7 +20,7 @@ with Machines("kv1", "kv2", "kv3") as store:
     store.require_success(1, "get", "job/owner", "--token", store.require_success(1, "put", "job/owner", "old"))
     store.signal_nodes(signal.SIGSTOP, *store.members)
     for member in store.members:
-        assert wait_until(lambda: get_thread_states(member["pid"]) == {"T"}, 10)
+        assert wait_until(lambda member=member: get_thread_states(member["pid"]) == {"T"}, 10)
         shutil.copytree(member["data_dir"], member["data_dir"] + ".old")
     store.signal_nodes(signal.SIGCONT, *store.members)
     token = store.require_success(1, "put", "job/owner", "new")

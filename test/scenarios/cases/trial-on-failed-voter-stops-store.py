@@ -24,7 +24,7 @@ with Machines("kv1", "kv2", "kv3") as store:
         require_success(store.run_admin("member", "remove", "kv3"))
 
     trial = [store.describe_member(name, allocate_address()) for name in ("t1", "t2")]
-    for live_member, trial_member in zip((kv1, kv2), trial):
+    for live_member, trial_member in zip((kv1, kv2), trial, strict=False):
         trial_text = trial_text.replace(f'"{live_member["name"]}"', f'"{trial_member["name"]}"')
         trial_text = trial_text.replace(live_member["address"], trial_member["address"])
     Path(trial_file).write_text(trial_text)
