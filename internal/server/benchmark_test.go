@@ -86,6 +86,7 @@ func (h *testHost) Commit(_ *wire.Commit, done func(*wire.CommitReply, error)) f
 type discardConn struct{ event.Conn }
 
 func (discardConn) Send([]byte) {}
+func (discardConn) Close()      {}
 
 func encodeFrame(message wire.Message) []byte { return new(wire.Codec).AppendFrame(nil, 1, message) }
 
