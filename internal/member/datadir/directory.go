@@ -20,6 +20,8 @@ type Directory struct {
 	Durable    rejoin.Disk    // what Store held after its last write
 	IsBusy     bool           // one operation that opens, closes, replaces or loads Store is running
 	reopenTick int
+	// These belong to PollOpenStore.
+	isPolling, hasLoggedDirectError bool
 	// unusable describes the files that the last Open found corrupt. It changes only while IsBusy is set.
 	unusable unusableFiles
 	// closed is what the last Close left on the disk, until Open succeeds. It changes only while IsBusy is set.

@@ -1,7 +1,10 @@
 package datadir
 
 import (
+	"errors"
 	"io"
+	"io/fs"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -11,9 +14,19 @@ import (
 type LockRetainer struct {
 	vfs.FS
 	lock io.Closer
+	// openLock is set from Lock until its result is closed. See checkDirectory.
+	openLock atomic.Pointer[lockIdentity]
 }
 
-// Lock replaces the retained lock, because a mount or a deletion may have replaced its file. Closing the result has no effect.
+// storeLock is the result of LockRetainer.Lock.
+type storeLock struct{ retainer *LockRetainer }
+
+func (l storeLock) Close() error {
+	l.retainer.openLock.Store(nil)
+	return nil
+}
+
+// Lock replaces the retained lock, because a mount or a deletion may have replaced its file. Closing the result keeps it.
 func (r *LockRetainer) Lock(name string) (io.Closer, error) {
 	r.ReleaseLock()
 	lock, err := r.FS.Lock(name)
@@ -21,7 +34,12 @@ func (r *LockRetainer) Lock(name string) (io.Closer, error) {
 		return nil, err
 	}
 	r.lock = lock
-	return io.NopCloser(nil), nil
+	identity, err := identifyLock(r.FS, name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A simulated lock has no file.
+		return nil, err
+	}
+	r.openLock.Store(identity)
+	return storeLock{r}, nil
 }
 
 // ReleaseLock releases the retained lock, if there is one.

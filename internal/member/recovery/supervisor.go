@@ -108,6 +108,7 @@ func (s *Supervisor) Tick() {
 	s.tickMembership()
 	s.soleVoter.tick()
 	s.tickRecovery()
+	s.disk.PollOpenStore()
 	switch {
 	case s.Node != nil:
 		s.proposeStart()
