@@ -84,7 +84,7 @@ func (s *Store) recordWriteResult(err error) error {
 func (s *Store) appendFrame(log *raftLog, state frameState, entries []*raftpb.Entry) error {
 	frame := encodeFrame(s.frameBuffer, state, entries)
 	if !log.hasRoom(frame) {
-		if err := s.rotateSegment(log, computeFrameEnd(0, frame)+maxSealBytes); err != nil {
+		if err := s.rotateSegment(log, computeFrameEnd(0, frame)+pageBytes); err != nil {
 			return err
 		}
 	}
@@ -92,7 +92,6 @@ func (s *Store) appendFrame(log *raftLog, state frameState, entries []*raftpb.En
 	if cap(frame) <= maxRetainedBufferBytes {
 		s.frameBuffer = frame
 	}
-	log.openDirectFile()
 	return s.writeFrame(log, frame)
 }
 
@@ -112,7 +111,9 @@ func (s *Store) rotateSegment(log *raftLog, requiredBytes int64) error {
 // writeFrame syncs frame at the end of log, and publishes it.
 func (s *Store) writeFrame(log *raftLog, frame []byte) error {
 	fillFrameHeader(frame, log.tail.getSalt(), log.state.Position)
-	if log.writeLargeFrame(frame) {
+	if isDurable, err := s.writeDirectly(log, frame); err != nil {
+		return err
+	} else if isDurable {
 		return s.publishFrame(log, frame)
 	}
 	if _, err := log.file.WriteAt(frame, log.tailOffset); err != nil {

@@ -1,7 +1,10 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,25 +33,66 @@ func (d *directFile) close() error {
 	return unix.Close(closed.descriptor)
 }
 
-// openDirectFile opens l.direct once for each tail. It stays closed on a file system without direct I/O.
-func (l *raftLog) openDirectFile() {
-	if l.direct.wasTried || l.file.Fd() == vfs.InvalidFd {
+// openDirectFile opens log.direct once for each tail. It stays closed on a file system without direct I/O.
+func (s *Store) openDirectFile(log *raftLog) {
+	if log.direct.wasTried || log.file.Fd() == vfs.InvalidFd || s.GetDirectError() != nil {
 		return
 	}
-	evictPages(l.file)
-	descriptor, err := unix.Open(fmt.Sprint("/proc/self/fd/", l.file.Fd()), unix.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC|unix.O_CLOEXEC, 0)
-	l.direct = directFile{wasTried: true, isOpen: err == nil, descriptor: descriptor}
+	evictPages(log.file)
+	descriptor, err := unix.Open(fmt.Sprint("/proc/self/fd/", log.file.Fd()), unix.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC|unix.O_CLOEXEC, 0)
+	log.direct = directFile{wasTried: true, isOpen: err == nil, descriptor: descriptor}
+	if errors.Is(err, unix.EINVAL) {
+		s.directError.Store(&err)
+	}
 }
 
-// writeLargeFrame reports whether one blocking direct write has made frame durable. If not, the caller writes it through the page cache.
-// It leaves out the frames of PrepareWrite, so it never repeats a failed write on the descriptor that has already reported the error.
-func (l *raftLog) writeLargeFrame(frame []byte) bool {
-	// The runtime aligns an allocation of this size to a page.
-	if len(frame) <= maxDirectBytes || !l.direct.isOpen || isFaultInjected() || l.tailOffset%pageBytes != 0 {
-		return false
+// GetDirectError returns the error with which the file system has refused direct I/O, or nil. The store does not try it again.
+func (s *Store) GetDirectError() error {
+	if err := s.directError.Load(); err != nil {
+		return *err
 	}
-	byteCount, err := unix.Pwrite(l.direct.descriptor, frame, l.tailOffset)
-	return err == nil && byteCount == len(frame)
+	return nil
+}
+
+// writeDirectly reports whether one blocking direct write has made frame durable. If not, and without an error, the caller
+// writes it through the page cache. That is the last resort: the kernel may write back a block or a folio, with earlier frames in it.
+func (s *Store) writeDirectly(log *raftLog, frame []byte) (isDurable bool, err error) {
+	s.openDirectFile(log)
+	end := computeFrameEnd(log.tailOffset, frame)
+	if !log.direct.isOpen || isFaultInjected() || log.tailOffset%pageBytes != 0 || end > log.tail.Bytes {
+		return false, nil
+	}
+	// The runtime aligns a larger allocation to a page. Only a seal has no padding yet.
+	if len(frame) <= maxDirectBytes {
+		pages := s.getDirectBuffer()[:end-log.tailOffset]
+		clear(pages[copy(pages, frame):])
+		frame = pages
+	}
+	byteCount, err := unix.Pwrite(log.direct.descriptor, frame, log.tailOffset)
+	if err == nil && byteCount < len(frame) {
+		err = io.ErrShortWrite
+	}
+	return err == nil, s.classifyDirectError(log, err)
+}
+
+// classifyDirectError returns nil, and ends direct I/O, if err only refuses the alignment of a write. Any other error is the disk's.
+func (s *Store) classifyDirectError(log *raftLog, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, unix.EINVAL):
+		s.directError.Store(new(err))
+		return log.direct.close()
+	default:
+		return &fs.PathError{Op: "write", Path: s.directory.join(log.tail.getFileName()), Err: err}
+	}
+}
+
+func (s *Store) getDirectBuffer() []byte {
+	if s.directBuffer == nil {
+		s.directBuffer = allocatePages(maxDirectBytes)
+	}
+	return s.directBuffer
 }
 
 // evictPages drops the clean pages of file from the page cache. A direct write would have to do that.
@@ -60,10 +104,11 @@ func evictPages(file vfs.File) {
 
 // PendingAppend is Store.Append in two steps, between which the caller may perform the write without blocking.
 type PendingAppend struct {
-	Store     *Store
-	HardState *raftpb.HardState
-	Entries   []*raftpb.Entry
-	frame     []byte
+	Store      *Store
+	HardState  *raftpb.HardState
+	Entries    []*raftpb.Entry
+	frame      []byte
+	writeError error // of the write of PrepareWrite
 }
 
 // PrepareWrite encodes the frame, without I/O. It reports false unless one small direct write makes the append durable.
@@ -81,21 +126,21 @@ func (p *PendingAppend) PrepareWrite() (event.DirectWrite, bool) {
 		validateEntries(p.Entries, checkpointIndex, log.state.LastIndex) != nil {
 		return event.DirectWrite{}, false
 	}
-	if s.directBuffer == nil {
-		s.directBuffer = allocatePages(maxDirectBytes)
-	}
-	frame := encodeFrame(s.directBuffer, frameState{HardState: next}, p.Entries)
+	frame := encodeFrame(s.getDirectBuffer(), frameState{HardState: next}, p.Entries)
 	if !log.hasRoom(frame) {
 		return event.DirectWrite{}, false
 	}
 	p.frame = log.padFrame(frame)
 	fillFrameHeader(p.frame, log.tail.getSalt(), log.state.Position)
-	return event.DirectWrite{Descriptor: log.direct.descriptor, Data: p.frame, Offset: log.tailOffset}, true
+	return event.DirectWrite{Descriptor: log.direct.descriptor, Data: p.frame, Offset: log.tailOffset, Error: &p.writeError}, true
 }
 
-// Finish returns the result of the append. Unless the write of PrepareWrite isDurable, it blocks, and writes the same bytes through the page cache.
+// Finish returns the result of the append. Unless the write of PrepareWrite isDurable or has failed, it blocks, and writes the frame itself.
 func (p *PendingAppend) Finish(isDurable bool) error {
 	if !isDurable {
+		if err := p.Store.classifyDirectError(p.Store.log, p.writeError); err != nil {
+			return p.Store.recordWriteResult(err)
+		}
 		return p.Store.Append(p.HardState, p.Entries)
 	}
 	return p.Store.recordWriteResult(p.Store.publishFrame(p.Store.log, p.frame))

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -22,7 +23,7 @@ func requireRecoveryOfCopy(t *testing.T, options Options, description string, ca
 	requireRecovery(t, copied, description, candidates...)
 }
 
-// Each direct write is torn, garbled and completed in turn. Half of them then count as failed, so that Finish repeats them.
+// Each direct write is torn, garbled and completed in turn. Half of them then count as not started, so that Finish repeats them.
 func TestCrashDuringDirectAppend(t *testing.T) {
 	options := newDiskOptions(t)
 	options.SegmentBytes = 8 * initialSegmentBytes
@@ -91,40 +92,75 @@ func (f *countingFile) WriteAt(content []byte, offset int64) (int, error) {
 	return f.File.WriteAt(content, offset)
 }
 
-func TestLargeFrameIsWrittenDirectlyUnlessThatFails(t *testing.T) {
+// openDirectStore returns a store whose log has a direct descriptor.
+func openDirectStore(t *testing.T) (Options, *Store, model) {
+	t.Helper()
 	options := newDiskOptions(t)
 	options.SegmentBytes = 16 * maxDirectBytes
 	s, m := createStore(t, options)
-	defer s.Close()
+	t.Cleanup(func() { _ = s.Close() })
+	requireNoError(t, s.SetIdentity(m.identity))
+	if !s.log.direct.isOpen {
+		t.Skip("the temporary directory has no direct I/O")
+	}
+	return options, s, m
+}
+
+// The kernel may write back more than the pages of a buffered write, and so rewrite acknowledged frames.
+func TestNoFramePassesThroughPageCache(t *testing.T) {
+	options, s, m := openDirectStore(t)
 	random := rand.NewChaCha8([32]byte{})
-	appendEntry := func(byteCount int) {
-		t.Helper()
+	for _, byteCount := range []int{0, 1, 4 * maxDirectBytes, maxDirectBytes, maxDirectBytes + 1, 20 * maxDirectBytes, 1, 1} {
+		file := &countingFile{File: s.log.file}
+		s.log.file = file
+		m.hardState.Term++
+		requireNoError(t, s.Append(newHardState(m.hardState), nil))
 		entry := newEntry(m.getLastIndex()+1, m.hardState.Term, make([]byte, byteCount))
 		_, _ = random.Read(entry.Data)
 		m.entries = append(m.entries, entry)
 		requireNoError(t, s.Append(nil, []*raftpb.Entry{entry}))
+		if file.writeCount != 0 {
+			t.Fatalf("a vote, a seal or an entry of %d bytes passed through the page cache", byteCount)
+		}
 		requireRecoveryOfCopy(t, options, fmt.Sprint("after entry ", entry.GetIndex()), m)
 		if actual, err := readModel(s); err != nil || !actual.isEqual(m) {
 			t.Fatalf("entry %d: the log reads back differently, with error %v", entry.GetIndex(), err)
 		}
 	}
-	appendEntry(4 * maxDirectBytes)
-	appendEntry(maxDirectBytes) // The new segment has room for the next three.
-	if !s.log.direct.isOpen {
-		t.Skip("the temporary directory has no direct I/O")
-	}
-	file := &countingFile{File: s.log.file}
-	s.log.file = file
-	appendEntry(maxDirectBytes + 1)
-	if file.writeCount != 0 {
-		t.Fatal("a large frame passed through the page cache")
-	}
-	readOnly, err := os.Open(os.DevNull)
+}
+
+func TestErrorOfBlockingDirectWriteFailsStore(t *testing.T) {
+	options, s, m := openDirectStore(t)
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
 	requireNoError(t, err)
-	defer readOnly.Close()
-	requireNoError(t, unix.Dup3(int(readOnly.Fd()), s.log.direct.descriptor, unix.O_CLOEXEC))
-	appendEntry(maxDirectBytes + 1)
-	if file.writeCount != 1 {
-		t.Fatalf("a failed direct write was followed by %d writes through the page cache, expected 1", file.writeCount)
+	defer full.Close()
+	requireNoError(t, unix.Dup3(int(full.Fd()), s.log.direct.descriptor, unix.O_CLOEXEC))
+	err = s.Append(nil, []*raftpb.Entry{newEntry(m.getLastIndex()+1, m.hardState.Term, []byte("value"))})
+	if !errors.Is(err, unix.ENOSPC) || s.GetFailure() == nil {
+		t.Errorf("Append returned %v, and the store's failure is %v; expected ENOSPC", err, s.GetFailure())
+	}
+	requireRecoveryOfCopy(t, options, "after the error", m)
+}
+
+func TestErrorOfPreparedWriteFailsStoreUnlessItRefusesAlignment(t *testing.T) {
+	for _, errno := range []unix.Errno{unix.EIO, unix.EINVAL} {
+		options, s, m := openDirectStore(t)
+		entry := newEntry(m.getLastIndex()+1, m.hardState.Term, []byte("value"))
+		pending := PendingAppend{Store: s, Entries: []*raftpb.Entry{entry}}
+		write, isDirect := pending.PrepareWrite()
+		if !isDirect {
+			t.Fatal("PrepareWrite returned no direct write")
+		}
+		*write.Error = errno
+		if err := pending.Finish(false); errno == unix.EIO && (!errors.Is(err, errno) || s.GetFailure() == nil) {
+			t.Errorf("Finish returned %v, and the store's failure is %v; expected %v", err, s.GetFailure(), errno)
+		} else if errno == unix.EINVAL {
+			requireNoError(t, err)
+			m.entries = append(m.entries, entry)
+			if s.log.direct.isOpen || !errors.Is(s.GetDirectError(), errno) {
+				t.Errorf("direct.isOpen is %t with error %v, expected the end of direct I/O", s.log.direct.isOpen, s.GetDirectError())
+			}
+		}
+		requireRecoveryOfCopy(t, options, errno.Error(), m)
 	}
 }

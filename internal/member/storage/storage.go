@@ -89,6 +89,7 @@ type Store struct {
 	// lastFileNumber is the highest number of any checkpoint file.
 	lastFileNumber    atomic.Uint64
 	needsNewestFormat atomic.Bool
+	directError       atomic.Pointer[error]
 
 	// Owned by the writer.
 	witness      witness

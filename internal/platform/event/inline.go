@@ -25,6 +25,8 @@ type DirectWrite struct {
 	Descriptor int
 	Data       []byte
 	Offset     int64
+	// Error, unless nil, receives the error of a write that fails or is short, before FinishWrite.
+	Error *error
 }
 
 // DoInline calls InlineWorker.DoInline, or Do if worker lacks it.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"io"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,7 +20,7 @@ const (
 )
 
 // asyncWriter has at most one write in flight, on a thread of its own. Its completion wakes the loop.
-// The worker's goroutine repeats a write that fails or is short, and so finds the error to report.
+// The worker's goroutine finishes the task of a write that fails or is short.
 //
 // The thread never needs a P, so neither a tree build nor a collection delays it. Linux's native
 // asynchronous I/O would keep the sockets of a killed process open for 0.1 s. See journal/log-write-thread.md.
@@ -32,8 +33,9 @@ type asyncWriter struct {
 	// isWriting passes task and write from the loop's goroutine to the running batch, and back.
 	isWriting atomic.Bool
 	task      inlineTask
-	// The thread reads write after each event of requestFD, and exits if it has no data. It then sets result.
+	// The thread reads write after each event of requestFD, and exits if it has no data. It then sets errno and result.
 	write  event.DirectWrite
+	errno  syscall.Errno
 	result uint32
 }
 
@@ -64,6 +66,7 @@ func (a *asyncWriter) serveWrites() {
 		if errno == 0 && int(byteCount) == len(data) {
 			result = writeDurable
 		}
+		a.errno = errno
 		a.result = result
 		_, _, _ = syscall.RawSyscall6(unix.SYS_WRITE, uintptr(a.completionFD), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter), 0, 0, 0)
 	}
@@ -97,8 +100,13 @@ func (a *asyncWriter) finishWrite() {
 	if result == writePending {
 		return
 	}
-	task := a.task
+	task, writeError := a.task, a.write.Error
 	a.task, a.write = inlineTask{}, event.DirectWrite{}
+	if result == writeFailed && writeError != nil {
+		if *writeError = io.ErrShortWrite; a.errno != 0 {
+			*writeError = a.errno
+		}
+	}
 	a.isWriting.Store(false)
 	if result == writeDurable {
 		task.write.FinishWrite(true)

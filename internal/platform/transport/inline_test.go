@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -117,6 +118,34 @@ func TestTasksOfAllKindsRunInOrder(t *testing.T) {
 		}
 	}
 	t.Logf("%d writes were asynchronous", len(durable))
+}
+
+func TestAsynchronousWriteReportsItsError(t *testing.T) {
+	_, descriptor, page := createDirectFile(t, 1)
+	loop := startLoop(t, nil, DefaultLimits())
+	var worker event.Worker
+	var writeError error
+	isFinished := make(chan struct{})
+	// The kernel refuses an unaligned write. A task that the loop does not start itself has no direct write, and is repeated.
+	write := &fileWrite{event.DirectWrite{Descriptor: descriptor, Data: page, Offset: 1, Error: &writeError}, func(bool) {}}
+	var submitTask func()
+	submitTask = func() {
+		event.DoWrite(worker, write, func() {
+			if writeError == nil {
+				loop.NewTimer(submitTask).Reset(time.Millisecond)
+			} else {
+				close(isFinished)
+			}
+		})
+	}
+	loop.Post(func() {
+		worker = loop.NewWorker()
+		submitTask()
+	})
+	receiveValue(t, isFinished)
+	if !errors.Is(writeError, unix.EINVAL) {
+		t.Errorf("the error is %v, expected EINVAL", writeError)
+	}
 }
 
 func TestCloseWaitsForAsynchronousWrite(t *testing.T) {
