@@ -23,6 +23,11 @@ const lastValue = "the value of the last commit"
 
 // damageLastValue overwrites the last copy of lastValue in the log of a stopped member.
 func (m *testMember) damageLastValue() {
+	m.damageLastFrame(func(valueOffset int) int { return valueOffset })
+}
+
+// damageLastFrame is damageLastValue for the bytes at another offset of that file.
+func (m *testMember) damageLastFrame(selectOffset func(valueOffset int) int) {
 	c := m.cluster
 	names, err := m.disk.List("/data")
 	c.requireNoError(err)
@@ -36,7 +41,7 @@ func (m *testMember) damageLastValue() {
 		content, err := io.ReadAll(file)
 		offset := bytes.LastIndex(content, []byte(lastValue))
 		if err == nil && offset >= 0 {
-			_, err = file.WriteAt([]byte("garbage"), int64(offset))
+			_, err = file.WriteAt([]byte("garbage"), int64(selectOffset(offset)))
 		}
 		c.requireNoError(errors.Join(err, file.Sync(), file.Close()))
 		if offset >= 0 {
