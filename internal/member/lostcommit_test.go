@@ -251,6 +251,17 @@ func TestDroppedFrameDoesNotVouchBesideEmptyDisk(t *testing.T) {
 	s.requireRefusalUntilForced(s.follower, s.stale, s.leader)
 }
 
+func TestDamagedPaddingOfTwoLastFramesLosesNoCommit(t *testing.T) {
+	s := newLossSetup(t, 0)
+	s.commitWithoutStaleVoter()
+	for _, m := range []*testMember{s.leader, s.follower} {
+		m.cutPower()
+		m.damageLastFrame(func(valueOffset int) int { return valueOffset + 1000 })
+	}
+	s.startStoppedMembers()
+	s.requireConvergence()
+}
+
 func TestPowerLossThatTearsEveryLogRecovers(t *testing.T) {
 	s := newLossSetup(t, 0)
 	s.leader.put("key", []byte(lastValue))

@@ -91,6 +91,9 @@ func convertRemnant(remnant storage.Remnant) rejoin.Remnant {
 
 func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error) {
 	config, stored := &d.Config, store.Identity()
+	if store.HasRepairedFrame() {
+		d.Logger.Warn("repaired the last write of the log, which was torn or damaged", "index", store.LastIndex())
+	}
 	if store.WasRolledBack() || store.HasDroppedFrame() {
 		err = recordEvidence(config, store)
 	} else {

@@ -84,8 +84,6 @@ func (f corruptionFixture) openModified(t *testing.T, name string, content []byt
 func TestBitFlipInEveryByte(t *testing.T) { runWithEachFixture(t, checkBitFlips) }
 
 func checkBitFlips(t *testing.T, f corruptionFixture) {
-	withoutLastEntry := f.expected
-	withoutLastEntry.entries = f.expected.entries[:len(f.expected.entries)-1]
 	for name, original := range f.files {
 		for offset := range original {
 			content := bytes.Clone(original)
@@ -94,12 +92,29 @@ func checkBitFlips(t *testing.T, f corruptionFixture) {
 			isUnusedByte := len(bytes.Trim(original[offset:], "\x00")) == 0
 			isInLastFrame := name == f.tailName && offset >= f.lastFrameOffset
 			switch {
-			case errors.Is(err, ErrCorrupt):
-			case err == nil && isUnusedByte && hasWitness && actual.isEqual(f.expected):
-			case err == nil && isInLastFrame && !hasWitness && actual.isEqual(withoutLastEntry):
+			case errors.Is(err, ErrCorrupt) && !isInLastFrame:
+			case err == nil && (isUnusedByte || isInLastFrame) && hasWitness && actual.isEqual(f.expected):
 			default:
 				t.Fatalf("file %q, offset %d: recovered %v, hasWitness %v, error %v", name, offset, actual, hasWitness, err)
 			}
+		}
+	}
+}
+
+func TestOverwrittenBytesInLastFrame(t *testing.T) {
+	f := newCorruptionFixture(t, logShapes["padded"])
+	withoutLastEntry := f.expected
+	withoutLastEntry.entries = f.expected.entries[:len(f.expected.entries)-1]
+	valueOffset := bytes.LastIndex(f.files[f.tailName], []byte("value")) - f.lastFrameOffset
+	for offset, isRepairable := range map[int]bool{0: false, valueOffset: false, pageBytes / 2: true} {
+		content := bytes.Clone(f.files[f.tailName])
+		copy(content[f.lastFrameOffset+offset:], "garbage")
+		expected := withoutLastEntry
+		if isRepairable {
+			expected = f.expected
+		}
+		if actual, hasWitness, err := f.openModified(t, f.tailName, content); err != nil || hasWitness != isRepairable || !actual.isEqual(expected) {
+			t.Errorf("offset %d: recovered %v, hasWitness %v, error %v; expected %v", offset, actual, hasWitness, err, expected)
 		}
 	}
 }

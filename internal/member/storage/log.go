@@ -93,7 +93,7 @@ type raftLog struct {
 	file   vfs.File // the tail
 	direct directFile
 
-	hasDroppedFrame bool // set by replayLog, and constant afterward
+	hasDroppedFrame, hasRepairedFrame bool // set by replayLog, and constant afterward
 }
 
 func newRaftLog(first segment, baseTerm uint64, version uint32) *raftLog {

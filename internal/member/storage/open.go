@@ -32,8 +32,8 @@ func Create(options Options, seed Seed) (*Store, error) {
 	return s, nil
 }
 
-// Open verifies the manifest, the log and the witness. It drops a torn last
-// frame and deletes unreferenced files. The checkpoint's records are verified
+// Open verifies the manifest, the log and the witness. It repairs or drops an invalid last
+// frame, and deletes unreferenced files. The checkpoint's records are verified
 // when they are read.
 func Open(options Options) (*Store, error) {
 	s := newStore(options)

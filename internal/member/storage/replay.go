@@ -26,10 +26,15 @@ func newLogReplay(d directory, m *manifest) logReplay {
 func replayLog(d directory, m *manifest, witnessContent []byte) (*raftLog, error) {
 	replay := newLogReplay(d, m)
 	log := replay.log
-	if err := replay.replaySegments(func() {}); err != nil {
-		return nil, err
+	err := replay.replayToEnd()
+	if err == nil && log.hasDroppedFrame {
+		if log.hasRepairedFrame, err = replay.repairTail(); err == nil && log.hasRepairedFrame {
+			replay = newLogReplay(d, m)
+			log, replay.log.hasRepairedFrame = replay.log, true
+			err = replay.replayToEnd()
+		}
 	}
-	if err := replay.checkTail(); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if log.state.Position.SyncCount < m.SyncCount || log.baseIndex > m.BaseIndex ||
@@ -50,6 +55,13 @@ func replayLog(d directory, m *manifest, witnessContent []byte) (*raftLog, error
 	}
 	log.file = file
 	return log, nil
+}
+
+func (r *logReplay) replayToEnd() error {
+	if err := r.replaySegments(func() {}); err != nil {
+		return err
+	}
+	return r.checkTail()
 }
 
 func (r *logReplay) replaySegments(onSegment func()) error {
