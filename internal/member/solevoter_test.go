@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holloway.example/rootcast/internal/model/admin"
 	"holloway.example/rootcast/internal/platform/event"
 )
 
@@ -153,4 +154,24 @@ func TestSoleVoterAwaitsLearnerOfAnotherStore(t *testing.T) {
 	voter.start()
 	requireNotServingFor(t, 12*time.Second, voter)
 	requireAwaitedMembers(t, voter, learner.name)
+}
+
+// The voter loses power before its disk records that the removal is committed, and learns that from the removed member.
+func TestForcedRecoveryKeepsCommittedRemovalInLog(t *testing.T) {
+	c := startTestCluster(t, 1, 2)
+	c.requireConvergence()
+	voter := c.waitForLeader()
+	removed := c.listOthers(voter)[0]
+	_, err := requestChange(voter, admin.RemoveRequest{Name: removed.name})
+	c.requireNoError(err)
+	c.waitUntil("the member knows of its removal", removed.replica.network.Known.IsRemoved)
+	voter.cutPower()
+	voter.start()
+	if voterCount := voter.replica.pipeline.Applied.Members.CountVoters(); voterCount != 2 {
+		t.Fatalf("the disk has applied a membership of %d voters, expected 2", voterCount)
+	}
+	c.requireNoServiceFor(5*time.Second, voter)
+	c.requireNoError(voter.requestForce(event.RoleAdmin))
+	c.members = c.listOthers(removed)
+	c.requireConvergence()
 }

@@ -78,6 +78,11 @@ func (s *Supervisor) lacksCommit(other kv.LogEnd) bool {
 	return errors.Is(err, raft.ErrUnavailable) || err == nil && term != other.CommitTerm
 }
 
+func (s *Supervisor) holdsEntry(position rejoin.Position) bool {
+	term, err := s.disk.Store.Term(position.Index)
+	return err == nil && term == position.Term
+}
+
 // describeRefusal replaces the Raft IDs in err by names.
 func (s *Supervisor) describeRefusal(err error) error {
 	if better, ok := errors.AsType[*rejoin.BetterLogError](err); ok {

@@ -316,8 +316,12 @@ func (s *Supervisor) finishOutput(output rejoin.Output, disk rejoin.Disk) {
 	if output.CreateWitness && !s.disk.Durable.IsProvisional() {
 		s.Logger.Info("the member has recovered", "term", disk.Last.Term, "index", disk.Last.Index)
 	}
+	previous, wasForced := *s.known, disk.Store != s.disk.Durable.Store && disk.OriginTerm > 0 && !disk.IsDamaged
 	s.disk.Durable = disk
 	s.announcer.updateIdentity()
+	if wasForced && previous.IsConfirmed && s.holdsEntry(previous.Position) {
+		s.announcer.learnMembership(previous.Set) // The log may not record that its last change is committed.
+	}
 	if output.StopRaft {
 		s.announcer.learnMembership(s.applied.Members) // A forced recovery keeps only the changes in its log.
 	}

@@ -64,7 +64,7 @@
 // # Generations
 //
 // Each new store has a higher generation. After a restore or a forced recovery, the cluster file names it. A store is current on
-// a member whose file names it or, unless a bootstrap created it, on which it has served.
+// a member whose file names it or, unless it is a bootstrapped store of one voter, on which it has served.
 // A member serves no store below the generation of its own file, or below
 // that of a current store on a voter that it dials. It discards its log only for a higher generation that a majority holds.
 // Nothing else orders two stores: where generations do not single out a log, the operator selects it.

@@ -67,7 +67,7 @@ func (m *Machine) checkForce(disk Disk, request ForceRequest) error {
 		return errors.New("this member has no log; run it on a member that has one")
 	case !request.Selection.Includes(disk.DescribeLog()):
 		return ErrStoreNotSelected
-	case !m.IsReplaced() && !m.IsHalted() && !isMissing && m.hasQuorum(acceptAnyDisk):
+	case len(m.config.Voters) > 1 && !m.IsReplaced() && !m.IsHalted() && !isMissing && m.hasQuorum(acceptAnyDisk):
 		return errors.New("enough members answer for automatic recovery")
 	}
 	answerCount := 1

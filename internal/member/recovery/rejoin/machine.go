@@ -209,7 +209,9 @@ func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
 	case message.Kind == KindAnswer && isAddressed:
 		m.answers[senderIndex] = answer{disk: message.Disk, nonce: message.SenderNonce, remainingTicks: answerLifetimeTicks, isRecovered: message.IsRecovered}
 		m.recordInitialAnswer(from, message.Disk)
-		m.advancePhase(disk, &output)
+		if m.isProvisional || !slices.Equal(m.config.Voters, []uint64{m.config.ID}) { // A sole voter advances only when its driver ticks it.
+			m.advancePhase(disk, &output)
+		}
 	case message.Kind == KindForce && isAddressed:
 		m.receiveForce(disk, message, &output)
 	}

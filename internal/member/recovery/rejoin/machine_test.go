@@ -160,3 +160,16 @@ func TestMessageEncodingKeepsEveryField(t *testing.T) {
 		}
 	}
 }
+
+// The driver ticks a member until it learns that it is the only voter, and may still receive answers then.
+func TestSoleVoterAcceptsForcedRecoveryAfterLateAnswer(t *testing.T) {
+	m := newTestMachine(1, testDisk)
+	m.SetMembers(1, []uint64{1}, []uint64{2})
+	if output := m.Receive(testDisk, 2, buildAnswer(testDisk)); output.Save != nil {
+		t.Errorf("a late answer advanced the recovery: the output is %+v", output)
+	}
+	m.Tick(testDisk, false)
+	if _, err := m.ForceRecover(testDisk, ForceRequest{NewStore: 100}); err != nil {
+		t.Error(err)
+	}
+}
