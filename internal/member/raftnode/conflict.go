@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // detectLostCommit reports whether message proves that its sender leads without the entry that this member has applied last.
@@ -20,6 +22,22 @@ func (n *Node) detectLostCommit(message *raftpb.Message) bool {
 			applied.Index, applied.Term, n.network.Known.FindID(message.GetFrom()).Name, entry.Term, entry.Index))
 	}
 	return isFound
+}
+
+// detectOtherHistory is detectLostCommit for the state of a received checkpoint, whose timelines reach back further than the leader's log.
+func (n *Node) detectOtherHistory(message *raftpb.Message) bool {
+	offered, own := n.Receiver.GetOfferedState(), &n.applied.Snapshot
+	if offered == nil || offered.Index < own.Index {
+		return false
+	}
+	seen := wire.Evidence{Head: kv.Token{Version: own.Version}, TimelineID: own.Timelines.FindID(own.Version)}
+	if offered.Version >= own.Version && !offered.Timelines.Contradicts(offered.Version, &seen) {
+		return false
+	}
+	n.Counters.DigestMismatches.Add(1)
+	n.options.OnLostCommit(fmt.Sprintf("this member has applied version %d, which the checkpoint of leader %q lacks",
+		own.Version, n.network.Known.FindID(message.GetFrom()).Name))
+	return true
 }
 
 // findConflict returns an entry of the log of message's sender that cannot be in one log with applied.

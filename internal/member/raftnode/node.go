@@ -330,7 +330,7 @@ func (n *Node) finishApply(entries []*raftpb.Entry, messages []*raftpb.Message) 
 
 // offerCheckpoint steps a MsgSnap. Raft either queues an installation, or has no use for it.
 func (n *Node) offerCheckpoint(message *raftpb.Message, members membership.Set) bool {
-	if n.detectLostCommit(message) {
+	if n.detectLostCommit(message) || n.detectOtherHistory(message) {
 		return false
 	}
 	n.step(message)
