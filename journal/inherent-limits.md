@@ -47,7 +47,7 @@ and therefore also applied 984 of 1,000 writes behind a failure. Ending the conn
 
 ## An undetected rollback beside a lost disk
 
-Stated in docs/consistency.md. Of three voters, A has its disk, B an empty one, and C has rebooted. No other member that they list answers with anything newer.
+Stated in docs/consistency.md. Of three voters, A has its disk, B an empty one, and C has rebooted. B has rebooted too, every broker has restarted, and no learner runs.
 
 | History | They must |
 |---|---|
@@ -55,5 +55,6 @@ Stated in docs/consistency.md. Of three voters, A has its disk, B an empty one, 
 | A stopped. B and C committed writes, or replaced A by a new machine. Then B lost its disk, and C was restored from a copy made when A stopped | Refuse |
 
 The three disks, witnesses and cluster files have the same bytes in both, so no protocol among them can differ. Refusing both would make every power loss that destroys one disk need an operator
-and a new store ID. A successor that A's or C's disk lists [is awaited](bugs/former-voters-recover-old-membership.md), which covers every swap to a spare that existed then.
-For any other, stopping the replaced machine or copying its denial to the members prevents the second history, and `member replace` asks for both. With five voters, it takes three bad disks.
+and a new store ID. The same holds if all disks are reverted, which looks like a power loss alone.
+
+This argument once covered every such loss. It compared only the voters' logs, and so ignored [learners, recovery epochs, corrupt directories, dropped frames and witnesses](recovery-evidence.md), and [brokers](broker-evidence.md).

@@ -42,6 +42,7 @@ avoids. The old leader campaigns at once to keep it short. The steps are in `int
   together no majority of the voters. [Otherwise it can lose entries](inherent-limits.md#an-undetected-rollback-beside-a-lost-disk).
 - **Live** once a majority of recovered members is connected, or a majority plus one with a majority undamaged. So with
   3 members, a reboot while another member is down stops writes until that one returns, or until a forced recovery.
+- Since release 0.10.0, rebooted voters count only if all voters answer, and [further evidence](recovery-evidence.md) can stop a recovery.
 - This entry takes the voters as fixed. [membership-changes.md](membership-changes.md) has the rules for changing them.
 
 ## Why it is safe
