@@ -172,6 +172,8 @@ func formatRecovery(status kv.Status) string {
 			"next step\trestore a backup of a disk that holds it, or run \"rootcast member force-recover\" to give it up\n"
 	case replacedCount > 0 && replacedCount == len(status.Members):
 		text += "next step\tstart the members of the current store, or run \"rootcast member force-recover\" to give it up\n"
+	case !hasLeader && slices.ContainsFunc(status.Members, func(member kv.MemberStatus) bool { return member.LacksDisks }):
+		text += "next step\ttheir disks are lost, old or damaged, or end in a torn write; run \"rootcast member force-recover\"\n"
 	case len(voters) == 1 && slices.Equal(awaited, []string{voters[0].Name}) && !holdsReplacedStore(voters[0], generation):
 		text += "next step\trun \"rootcast member force-recover\"\n"
 	}

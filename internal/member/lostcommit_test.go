@@ -248,6 +248,10 @@ func TestDroppedFrameDoesNotVouchBesideEmptyDisk(t *testing.T) {
 	s.leader.disk = vfs.NewCrashableMem()
 	s.follower.damageLastValue()
 	s.startStoppedMembers()
+	s.world.Run(5 * time.Second)
+	if status := s.stale.collectStatus(); !slices.ContainsFunc(status.Members, func(member kv.MemberStatus) bool { return member.LacksDisks }) {
+		t.Errorf("the status reports no lack of disks: %+v", status)
+	}
 	s.requireRefusalUntilForced(s.follower, s.stale, s.leader)
 }
 

@@ -2,9 +2,11 @@ package datadir
 
 import (
 	"fmt"
+	"path/filepath"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/internal/member/base"
 )
@@ -43,6 +45,39 @@ func (r *LockRetainer) checkDirectory() error {
 		return fmt.Errorf(format, r.PathDir(expected.path), err) // A wrapped fs.ErrNotExist would count as corruption.
 	} else if *actual != *expected {
 		return fmt.Errorf(format, r.PathDir(expected.path), "it has another lock file")
+	}
+	return nil
+}
+
+// findMountPoint returns the nearest mount point at or above path, or "" if it cannot tell.
+func findMountPoint(path string) string {
+	path, err := filepath.Abs(path)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	for ; err == nil && path != "/"; path = filepath.Dir(path) {
+		if isMountPoint(path) {
+			return path
+		}
+	}
+	return ""
+}
+
+// isMountPoint misses a bind mount within one file system before Linux 5.8.
+func isMountPoint(path string) bool {
+	var own, parent unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, 0, &own) != nil || unix.Statx(unix.AT_FDCWD, filepath.Dir(path), 0, 0, &parent) != nil {
+		return false
+	}
+	return own.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || own.Dev_major != parent.Dev_major || own.Dev_minor != parent.Dev_minor
+}
+
+// checkVolume fails while nothing is mounted where this process last had its data directory.
+// A recovery into the bare mount point would make the volume, which has lost nothing, a bad disk.
+func checkVolume(fs vfs.FS) error {
+	if retainer, isRetainer := fs.(*LockRetainer); isRetainer && retainer.mountPoint != "" && !isMountPoint(retainer.mountPoint) {
+		retainer.ReleaseLock()
+		return fmt.Errorf("the volume at %q is not mounted; mount it or a new one, or restart the member to recover without it", retainer.mountPoint)
 	}
 	return nil
 }

@@ -16,6 +16,8 @@ type LockRetainer struct {
 	lock io.Closer
 	// openLock is set from Lock until its result is closed. See checkDirectory.
 	openLock atomic.Pointer[lockIdentity]
+	// mountPoint is that of the last lock file, or empty. See checkVolume.
+	mountPoint string
 }
 
 // storeLock is the result of LockRetainer.Lock.
@@ -38,7 +40,9 @@ func (r *LockRetainer) Lock(name string) (io.Closer, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A simulated lock has no file.
 		return nil, err
 	}
-	r.openLock.Store(identity)
+	if r.openLock.Store(identity); identity != nil {
+		r.mountPoint = findMountPoint(r.PathDir(name))
+	}
 	return storeLock{r}, nil
 }
 

@@ -83,14 +83,26 @@ func (s *Supervisor) logNoLeader() {
 	if committed, isMissing := s.machine.FindMissingCommit(); isMissing {
 		s.Logger.Error("no voter has a commit that a member knows of, so the store waits for a voter's current disk; "+lostCommitRemedy,
 			"term", committed.Term, "index", committed.Index)
+	} else if s.LacksDisks() {
+		s.Logger.Error("too many voters have a disk that is lost, old or damaged, or that ends in a torn write, so the commit group has no leader; "+
+			`unless a current disk can return, run "rootcast member force-recover"`, "awaited_members", s.ListAwaited())
 	} else {
 		s.Logger.Warn("the commit group has no leader", "awaited_members", s.ListAwaited())
 	}
 }
 
+// LacksDisks reports whether the member has a log, and all voters run, but too few of their disks can be trusted.
+func (s *Supervisor) LacksDisks() bool {
+	return s.isLeaderless() && s.disk.Durable.HasLog() && !s.machine.IsReplaced() && !s.machine.IsHalted() && s.machine.LacksDisks()
+}
+
+func (s *Supervisor) isLeaderless() bool {
+	return s.machine != nil && (s.Node == nil || s.Node.LeaderID == 0)
+}
+
 // HasLostCommit reports whether the store is halted, or awaits a commit that no voter has.
 func (s *Supervisor) HasLostCommit() bool {
-	if s.machine == nil || s.Node != nil && s.Node.LeaderID != 0 {
+	if !s.isLeaderless() {
 		return false
 	}
 	_, isMissing := s.machine.FindMissingCommit()

@@ -83,6 +83,7 @@ func (c *Collector) describeMember() kv.MemberStatus {
 		Counters:    c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel), SupportsForcedUpgrade: true,
 	}
 	status.CurrentGeneration, status.HasLostCommit = c.supervisor.GetCurrentGeneration(), c.supervisor.HasLostCommit()
+	status.LacksDisks = c.supervisor.LacksDisks()
 	if last := c.disk.Durable.Last; last.Index > 0 && !c.disk.Durable.IsProvisional() {
 		origin := c.disk.Durable.FindOrigin()
 		status.LogEnd = kv.LogEnd{

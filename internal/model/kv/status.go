@@ -69,6 +69,8 @@ type MemberStatus struct {
 	OtherStoreID string `json:"other_store_id,omitempty"`
 	// HasLostCommit means that the member has proof that the voters lack a confirmed commit. Its role is then RoleRecovering, or it has no leader.
 	HasLostCommit bool `json:"lost_commit,omitempty"`
+	// LacksDisks means that all voters answer the member, and too few of them have a disk that a recovery can trust.
+	LacksDisks bool `json:"lacks_disks,omitempty"`
 	// MemoryLimit is the member's own. It is zero for an unreachable member, and for one of release 0.8.0.
 	MemoryLimit MemoryLimit `json:"memory_limit,omitzero"`
 	// Credentials is nil for an unreachable member.

@@ -139,7 +139,26 @@ func (m *Machine) ListAwaited() []uint64 {
 	if m.IsReplaced() || m.IsHalted() {
 		return []uint64{m.config.ID}
 	}
-	var silent, damaged []uint64
+	silent, damaged := m.listUnusable()
+	switch _, isMissing := m.FindMissingCommit(); {
+	case len(silent) > 0:
+		return silent
+	case m.LacksDisks():
+		return damaged
+	case isMissing:
+		return []uint64{m.config.ID}
+	default:
+		return nil
+	}
+}
+
+// LacksDisks reports whether every member answers, and too many of their disks are damaged for a recovery.
+func (m *Machine) LacksDisks() bool {
+	silent, _ := m.listUnusable()
+	return len(silent) == 0 && m.countVoterAnswers(acceptAnyDisk).countTrusted() < m.countMajority()
+}
+
+func (m *Machine) listUnusable() (silent, damaged []uint64) {
 	for index, member := range m.polled[:m.countAwaited()] {
 		if a := m.answers[index]; a.remainingTicks == 0 || m.holdsOtherStore(a.disk) || a.disk.Store == 0 && m.needsInitialAnswer(member) {
 			silent = append(silent, member)
@@ -147,16 +166,7 @@ func (m *Machine) ListAwaited() []uint64 {
 			damaged = append(damaged, member)
 		}
 	}
-	switch _, isMissing := m.FindMissingCommit(); {
-	case len(silent) > 0:
-		return silent
-	case m.countVoterAnswers(acceptAnyDisk).countTrusted() < m.countMajority():
-		return damaged
-	case isMissing:
-		return []uint64{m.config.ID}
-	default:
-		return nil
-	}
+	return silent, damaged
 }
 
 // Tick advances the recovery and repeats its polls. hasLeader is whether Raft runs and knows a leader.
