@@ -35,7 +35,15 @@ Two requirements bound every rule. A power loss of all members, which may tear e
 
 `model_evidence_test.go` adds an emptied disk beside a rolled-back one of three, with each kind of evidence. Each scenario passes, and fails with its evidence ignored. It also requires that no good disk is marked as damaged.
 
-LARGE
+| Evidence | States |
+|---|---|
+| Dropped frames | 565 |
+| Recovery epochs, with one reboot | 57,294 |
+| A learner's commits | 52,218 |
+| A corrupt directory's commits | 1,941 |
+| None needed: two rolled-back disks of five | 16,151 |
+
+Each also has random schedules with single polls, three reboots, a power loss and six elections.
 
 The fair schedule now elects the oldest log first, and checks safety after its commit. Before, it found a lost entry only if a log that held it was overwritten, and one defect was detected only by the luck of a hash order.
 Not modelled: the halt, and the order of a member's own write and its announcement. `internal/member/lostcommit_test.go` runs those on real Raft.
@@ -50,6 +58,6 @@ Not modelled: the halt, and the order of a member's own write and its announceme
 - After a power loss, five voters need all five, not four. So do two reboots beside a dead voter. An empty member at the dead one's address ends the wait.
 - A power loss that destroys one of three disks and tears another's last write needs `force-recover`.
 - A member that once ran without its volume makes that volume count as a bad disk, until it has recovered.
-- A recovery has one more sync in sequence. Each log sync has one more write to the witness directory: BENCH
+- A recovery has one more sync in sequence. Each log sync has one more write to the witness directory: an append of 200 bytes on tmpfs takes 7.1 to 7.7 µs, against 5.7 to 6.0 µs before (three alternating runs on a busy machine). That includes the copy for the direct write.
 - A checkpoint that does not fit in memory beside the member's state is installed without the comparison of timelines.
 - If both histories have an entry of the same term at the member's applied index, only their digests differ. That member then stops alone, and keeps its directory.

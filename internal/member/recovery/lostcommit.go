@@ -74,7 +74,7 @@ func (s *Supervisor) logHalt() {
 	}
 	remedy := lostCommitRemedy
 	if s.disk.Durable.HaltVersion != rejoin.HaltAllVersions && s.halt.version != rejoin.HaltAllVersions {
-		remedy = "stop the members that were replaced; back up the data directory of any other, empty it, and start it with the current cluster file"
+		remedy = "if members with a newer membership serve, stop those that they have replaced, and start any other with an empty data directory; otherwise, " + remedy
 	}
 	s.Logger.Error("the store has lost a confirmed commit, so this member serves nothing; "+remedy, "store", s.disk.Durable.Store, "evidence", evidence)
 }

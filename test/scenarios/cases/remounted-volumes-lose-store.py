@@ -14,13 +14,14 @@ with Machines("kv1", "kv2", "kv3") as store:
     store.require_success(0, "put", "job/1/key", "value")
 
     def has_recovered(member: Node) -> bool:
-        return store.count_log_lines(member, "while in use") > 0 and store.count_log_lines(member, "the member has recovered") > 0
+        return all(store.count_log_lines(member, text) for text in ("while in use", "the member has recovered"))
 
     replaced = store.members[0]
     os.rename(replaced["data_dir"], replaced["data_dir"] + ".volume")
-    check_condition(wait_until(lambda: has_recovered(replaced), 20), "the member did not notice that its directory was replaced")
+    check_condition(wait_until(lambda: has_recovered(replaced), 20), "the member did not notice the rename")
     assert store.wait_for_members(20)
     store.kill_nodes(*store.members)
     store.start_nodes(*store.members[:2])
-    check_condition(store.run_client(0, "get", "job/1/key", "--latest") == (0, "value"), "the new directory and one other lack the key")
+    result = store.run_client(0, "get", "job/1/key", "--latest")
+    check_condition(result == (0, "value"), f"with the new directory and one other, the read returned {result}")
 exit_with_result("the member recovered into its new directory")

@@ -18,7 +18,8 @@ with Machines("kv1", "kv2", "kv3") as store:
     store.start_store()
 
     subprocess.run(unmount_argv, check=True)
-    check_condition(wait_until(lambda: store.count_log_lines(member, "is not mounted"), 20), "the member does not await its volume")
+    is_waiting = wait_until(lambda: store.count_log_lines(member, "is not mounted"), 20)
+    check_condition(is_waiting, "the member does not await its volume")
     store.require_success(0, "put", "job/1/key", "value")
     check_condition(not os.listdir(directory), f"the bare mount point has the files {os.listdir(directory)}")
     subprocess.run(mount_argv, check=True)

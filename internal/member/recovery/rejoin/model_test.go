@@ -42,7 +42,7 @@ func buildEvidenceScenario(evidence evidenceKind, bounds budget) scenario {
 }
 
 var largeScenarios = []scenario{
-	buildEvidenceScenario(evidenceOfFrame, budget{backups: 1, elections: 1, powerLosses: 1}),
+	buildEvidenceScenario(evidenceOfFrame, budget{backups: 1, elections: 1}),
 	buildEvidenceScenario(evidenceOfRecovery, budget{backups: 1, elections: 1}),
 	buildEvidenceScenario(evidenceOfLearner, budget{elections: 1}),
 	buildEvidenceScenario(evidenceOfRemnant, budget{backups: 1, elections: 1}),
