@@ -24,7 +24,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Admitting a commit whose cost is unknown until it runs | Each entry says how many before it the leader had not published, in about 4 bytes. The state machine knows their cost, and refuses a costly commit of a user that has 0.5 s there | A share of log time, like the range allowance: a fixed rate caps fast machines and does not protect slow ones. Holding proposals at the leader: by the time it sees one slow entry, it has proposed hundreds. A worst case from the request: it would parse every commit on the Raft loop, and charge a claim as 128 keys |
+| Admitting a commit whose cost is unknown until it runs | Each entry says how many before it the leader had not published, in about 4 bytes. The state machine knows their cost, and refuses a costly commit of a user that has about 0.5 s of its class there | A share of log time, like the range allowance: a fixed rate caps fast machines and does not protect slow ones. Holding proposals at the leader: by the time it sees one slow entry, it has proposed hundreds. A worst case from the request: it would parse every commit on the Raft loop, and charge a claim as 128 keys |
 | Large commits | The stager waits, by the cost of their listed operations | Refusing them, after which the client sends megabytes again |
 | The limit on appends | A quarter of the quota, from 32 to 384 MiB | `MaxCommitBytes`, which refuses the documented 10,000 appends of 30 KiB on any machine |
 | An entry of level 7 that rewrites the store | The member drops its published tree, history and list of changed keys, serves nothing, and publishes a reset | Publishing within an entry, which gives one index two states and cannot split one commit. Doing it only in a replay: the entry can be above the stored commit index, and a follower applies it live |
@@ -35,6 +35,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 - Truncating the stored log by work changed nothing for an absent member: Raft served it from the 32 MiB in memory.
 - A scanned key was charged 50 ns whatever its length. Conditions on keys of 1 KiB took 15 times their estimate: others waited 3.4 s, and a restart took 24 s. With 50 ns more for each 64 B, those are 1.0 s and 2.0 s.
 - The editor first counted rewritten chunks against its buffer. That frees nothing while the tree is published, and made [interleaved appends](bugs/interleaved-appends-end-other-leases.md) 30 times slower.
+- One backlog for all costly commits let bulk appends [starve](bugs/backlog-refusals-starve-small-commits.md) the same user's commits of 20 puts. The floods below ran with that one backlog.
 
 Reading for the same mistake found four more: a commit that alternates appends and copies of one value was quadratic; a refused copy first cloned up to 200 MiB;
 the expiry after a commit of TTL keys could end one large lease for each 4,096 of its credit; and each abandoned allgather visited all keys under its name.
@@ -75,4 +76,4 @@ Release 0.9.0 and this build alternately, three times each. `rootcast-bench run 
 | `BenchmarkClaims/batch=200`, ns | 7,805, 12,327, 7,868 | 8,179, 8,481, 9,395 |
 
 The executor takes about 65 ns more for a commit. The other differences are within the noise.
-A flood of costly commits now ends in retries and not in a queue. All users with full access share one backlog, so one such job's flood also makes another's costly commits retry.
+A flood of costly commits now ends in retries and not in a queue. All users with full access share one backlog, so one such job's flood also makes another's commits retry, unless they are of a cheaper class.

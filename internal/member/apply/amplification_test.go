@@ -258,7 +258,7 @@ func TestAmplification(t *testing.T) {
 }
 
 func checkCountedWork(t *testing.T, observer *loadObserver, level statemachine.FeatureLevel, commitCount, entryCount int) {
-	// One user may have a backlog of 0.5 s, then one more commit, and any number of free or refused ones.
+	// One user may have a backlog of 0.5 s in the class of its load, then one more commit, and any number of free or refused ones.
 	maxTime := 500*time.Millisecond + 300*time.Millisecond + time.Duration(commitCount)*50*time.Microsecond
 	if totalTime := observer.totalCost.EstimateTime(); level == statemachine.NewestLevel && (totalTime > maxTime || observer.resetCount > 0) {
 		t.Errorf("the load cost %s and caused %d resets, expected at most %s and none", totalTime, observer.resetCount, maxTime)

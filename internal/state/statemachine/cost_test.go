@@ -38,9 +38,9 @@ func (d *driver) commitUnpublished(publishedIndex uint64, user uint32, operation
 	return d.applyBatch(0, AppendCommit(AppendBacklog(nil, d.index-publishedIndex), 1, body)).Commits[0].Reply.Result
 }
 
-// fillBacklog commits puts with a TTL as user 1, each of which is estimated at 15 ms, and returns how many precede the first refusal.
+// fillBacklog commits puts with a TTL as user 1, each of which is estimated at 22.5 ms, and returns how many precede the first refusal.
 func (d *driver) fillBacklog(publishedIndex uint64) (count int) {
-	puts := repeatOperation(kv.Operation{Kind: kv.OperationPut, Key: "1/", TTL: time.Hour}, 1000)
+	puts := repeatOperation(kv.Operation{Kind: kv.OperationPut, Key: "1/", TTL: time.Hour}, 1500)
 	for count < 100 && d.commitUnpublished(publishedIndex, 1, puts...) == kv.CodeOK {
 		count++
 	}
@@ -50,19 +50,22 @@ func (d *driver) fillBacklog(publishedIndex uint64) (count int) {
 func TestBacklogRefusesOnlyCostlyCommitsOfItsUser(t *testing.T) {
 	d := newCostDriver(NewestLevel)
 	publishedIndex := d.index
-	requireEqual(t, "commits before the refusal", d.fillBacklog(publishedIndex), 34)
+	requireEqual(t, "commits before the refusal", d.fillBacklog(publishedIndex), 23)
 	d.Machine = restoreState(t, d.State())
 	requireEqual(t, "commits after a restart", d.fillBacklog(publishedIndex), 0)
 	requireEqual(t, "result of a small commit", d.commitUnpublished(publishedIndex, 1, buildPut("1/q/a", "")), kv.CodeOK)
 	requireEqual(t, "result of a claim", d.commitUnpublished(publishedIndex, 1, kv.Operation{Kind: kv.OperationMove, Key: "1/q/", Value: []byte("1/r/"), Delta: 1}), kv.CodeOK)
+	for _, putCount := range []int{20, 2000} {
+		requireEqual(t, "result of a cheaper commit", d.commitUnpublished(publishedIndex, 1, repeatOperation(buildPut("1/", ""), putCount)...), kv.CodeOK)
+	}
 	requireEqual(t, "result of a staged commit", d.commitUnpublished(publishedIndex, 1, repeatOperation(buildPut("1/", ""), 10_000)...), kv.CodeOK)
-	requireEqual(t, "result of another user", d.commitUnpublished(publishedIndex, 2, repeatOperation(buildPut("2/", ""), 1000)...), kv.CodeOK)
-	requireEqual(t, "commits once 10 are published", d.fillBacklog(publishedIndex+10), 10)
+	requireEqual(t, "result of another user", d.commitUnpublished(publishedIndex, 2, repeatOperation(kv.Operation{Kind: kv.OperationPut, Key: "2/", TTL: time.Hour}, 1500)...), kv.CodeOK)
+	requireEqual(t, "commits once 10 are published and the other user has 1", d.fillBacklog(publishedIndex+10), 9)
 	requireEqual(t, "commits at the earlier level", newCostDriver(LevelCapacity).fillBacklog(publishedIndex), 100)
 }
 
 func TestBacklogRefusesRevocationOfLargeLease(t *testing.T) {
-	for keyCount, expected := range map[int]kv.Code{maxFreeRevokedKeys: kv.CodeOK, maxFreeRevokedKeys + 1: kv.CodeOverloaded} {
+	for keyCount, expected := range map[int]kv.Code{57: kv.CodeOK, 58: kv.CodeOverloaded} {
 		d := newCostDriver(NewestLevel)
 		d.commitUnpublished(d.index, 1, kv.Operation{Kind: kv.OperationGrantLease, TTL: time.Hour})
 		id := kv.LeaseID(d.version)

@@ -23,7 +23,6 @@ func (m *Machine) executeTxn(user uint32, request *kv.Txn, body []byte) wire.Com
 	// The leader paces large commits as it stages them, and merged ones as it admits them.
 	isPaced := len(body) > wire.MaxSmallCommitBytes || request == &m.part.Txn
 	if err := m.keys.StartCommit(m.getContext(), user, request, isPaced); err != nil {
-		m.keys.EndCommit(m.getContext(), false)
 		return m.buildRefusal(err)
 	}
 	reply := m.executeWithinBudget(user, request, body)

@@ -44,11 +44,9 @@ func (m *Machine) executeLeaseOperation(user uint32, operation *kv.Operation) wi
 	return wire.CommitReply{Version: m.version}
 }
 
-// maxFreeRevokedKeys is the most keys of a lease that is revoked in spite of a backlog.
-const maxFreeRevokedKeys = 2
-
 func (m *Machine) revokeLease(id kv.LeaseID) wire.CommitReply {
-	if m.keys.IsBacklogged() && m.leases.HasMoreKeys(id, maxFreeRevokedKeys) {
+	if keyCount, isLimited := m.keys.GetMaxRevokedCount(); isLimited && m.leases.HasMoreKeys(id, keyCount) {
+		m.keys.AddCost(txn.Cost{KeyCount: keyCount})
 		return m.buildRefusal(txn.ErrBacklogged)
 	}
 	keys := m.leases.Revoke(id)

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/model/wire"
@@ -13,15 +15,45 @@ import (
 const (
 	// A commit of up to freeTime is neither charged nor refused. Its size in the log bounds its cost well enough.
 	freeTime = 40 * time.Microsecond
-	// A user is refused once userBacklogFactor times its own backlog exceeds the free part of maxBacklogTime. So one user alone gets
-	// a quarter, and a user without a backlog is served beside any number of busy ones.
-	maxBacklogTime    = 2 * time.Second
-	userBacklogFactor = 3
-	maxChargeCount    = int(maxBacklogTime/freeTime) + 1
+	// maxBacklogTime is the largest backlogClass.totalTime.
+	maxBacklogTime = 2 * time.Second
+	maxChargeCount = int(maxBacklogTime/freeTime) + 1
+	noTimeLimit    = time.Duration(math.MaxInt64)
 )
 
-func (k *Keyspace) isBacklogFull(user uint32) bool {
-	return k.backlog.totalTime > 0 && userBacklogFactor*k.backlog.userTimes[user] >= maxBacklogTime-k.backlog.totalTime
+// backlogClass limits the backlog of the commits of up to commitTime. There is no queue, so a commit would rarely win an opening against costlier ones.
+//
+// A class is full for a user once userFactor times its own backlog reaches the free part of totalTime. So one user
+// alone gets 0.5, 0.25 and 0.5 s, and a user without a backlog is served beside any number of busy ones.
+type backlogClass struct {
+	commitTime, totalTime time.Duration
+	userFactor            int
+}
+
+var backlogClasses = [...]backlogClass{
+	{time.Millisecond, time.Second, 1},
+	{20 * time.Millisecond, 500 * time.Millisecond, 1},
+	{noTimeLimit, maxBacklogTime, 3},
+}
+
+// backlogTable has the costly commits that the leader had not published when it proposed the current entry, by class. A charge ends at its log index.
+type backlogTable [len(backlogClasses)]chargeTable
+
+// computeMaxTime returns the time that a commit of user may take. Its class is unknown until it ends, so all classes up to that must have room.
+func (t *backlogTable) computeMaxTime(user uint32) time.Duration {
+	maxTime := freeTime
+	for index := range t {
+		class := &backlogClasses[index]
+		if table := &t[index]; table.totalTime > 0 && time.Duration(class.userFactor)*table.userTimes[user] >= class.totalTime-table.totalTime {
+			break
+		}
+		maxTime = class.commitTime
+	}
+	return maxTime
+}
+
+func (t *backlogTable) addCharge(added charge) {
+	t[slices.IndexFunc(backlogClasses[:], func(class backlogClass) bool { return added.time <= class.commitTime })].addCharge(added)
 }
 
 // charge is the time of one commit. It counts against its user until a clock of the table's choice reaches end.
@@ -66,11 +98,12 @@ func (t *chargeTable) addCharge(added charge) {
 	t.userTimes[added.user] += added.time
 }
 
-func (t *chargeTable) importLog(codec *wire.Codec, body []byte) error {
+// importCharges passes the charges of an encoded chargeLog to addCharge.
+func importCharges(codec *wire.Codec, body []byte, addCharge func(charge)) error {
 	var decoded chargeLog
 	err := codec.Parse(body, &decoded)
 	for _, next := range decoded.charges {
-		t.addCharge(next)
+		addCharge(next)
 	}
 	return err
 }

@@ -70,18 +70,17 @@ type commitBudget struct {
 	entryFirstVersion  uint64
 	sharedRewriteCount int
 	user               uint32
-	// isThrottled limits rangeCost to freeRangeCost, isBacklogged the unpaced time to freeTime, and isEntryFull the copies to freeCopiedBytes.
-	isThrottled, isBacklogged, isEntryFull bool
+	// maxTime, unless it is zero, bounds the unpaced time.
+	maxTime time.Duration
+	// isThrottled limits rangeCost to freeRangeCost, and isEntryFull the copies to freeCopiedBytes.
+	isThrottled, isEntryFull bool
 }
 
 func (b *commitBudget) getUnpacedTime() time.Duration { return b.total.EstimateTime() - b.pacedTime }
 
 // getMaxListedCount returns a number of keys that exceeds the budget of a move or a copy.
 func (b *commitBudget) getMaxListedCount() int {
-	if b.isBacklogged {
-		return int(freeTime/timePerKey) + 1
-	}
-	return b.getRangeLimit().KeyCount - b.rangeCost.KeyCount + 1
+	return int(min(int64(b.getRangeLimit().KeyCount-b.rangeCost.KeyCount), int64(cmp.Or(b.maxTime, noTimeLimit)/timePerKey))) + 1
 }
 
 func (b *commitBudget) getRangeLimit() Cost {
@@ -95,7 +94,7 @@ func (b *commitBudget) getRangeLimit() Cost {
 func (b *commitBudget) addCost(cost Cost) (err error) {
 	b.total = b.total.Add(cost)
 	switch {
-	case b.isBacklogged && b.getUnpacedTime() > freeTime:
+	case b.maxTime != 0 && b.getUnpacedTime() > b.maxTime:
 		err = ErrBacklogged
 	case b.isEntryFull && b.total.CopiedBytes > freeCopiedBytes:
 		err = errEntryFull
@@ -165,12 +164,14 @@ type entryState struct {
 func (k *Keyspace) StartEntry(context replicated.Context, index, publishedIndex uint64) {
 	k.entry = entryState{index: index, firstVersion: context.Version + 1}
 	k.rangeDebts.dropCharges(uint64(context.LogTime))
-	k.backlog.dropCharges(publishedIndex)
+	for index := range k.backlog {
+		k.backlog[index].dropCharges(publishedIndex)
+	}
 }
 
 // StartCommit sets the budget of a valid request by user, and returns its refusal if its size alone exceeds that.
 // isPaced means that the leader admits such a commit only at the rate at which the members apply its conditions and operations.
-// EndCommit must follow in either case.
+// Otherwise EndCommit must follow.
 func (k *Keyspace) StartCommit(context replicated.Context, user uint32, request *kv.Txn, isPaced bool) error {
 	budget, requestCost := &k.writeSet.budget, computeRequestCost(len(request.Conditions), request.Operations)
 	rangeDebt := k.directories.rangeWorkEnd - context.LogTime
@@ -184,7 +185,10 @@ func (k *Keyspace) StartCommit(context replicated.Context, user uint32, request 
 	if context.Level >= replicated.LevelIntegrity {
 		budget.isThrottled = budget.isThrottled && (rangeDebt > maxRangeDebt || k.rangeDebts.userTimes[user] > 0)
 		budget.maxRewrittenBytes = k.GetMaxRewrittenBytes()
-		budget.isBacklogged, budget.isEntryFull = k.isBacklogFull(user), k.entry.copiedBytes >= budget.maxRewrittenBytes/2
+		budget.isEntryFull = k.entry.copiedBytes >= budget.maxRewrittenBytes/2
+		if maxTime := k.backlog.computeMaxTime(user); maxTime != noTimeLimit {
+			budget.maxTime = maxTime
+		}
 	}
 	return budget.addCost(requestCost)
 }
@@ -195,8 +199,11 @@ func (k *Keyspace) AddCost(cost Cost) { k.writeSet.budget.total = k.writeSet.bud
 // ReserveCost adds work that the started commit is about to do, or returns the commit's refusal.
 func (k *Keyspace) ReserveCost(cost Cost) error { return k.writeSet.budget.addCost(cost) }
 
-// IsBacklogged reports whether the started commit may only have the cost of a few keys.
-func (k *Keyspace) IsBacklogged() bool { return k.writeSet.budget.isBacklogged }
+// GetMaxRevokedCount returns the most keys whose lease the started commit may revoke, if the backlog limits it.
+func (k *Keyspace) GetMaxRevokedCount() (keyCount int, isLimited bool) {
+	budget := &k.writeSet.budget
+	return int((budget.maxTime - budget.getUnpacedTime()) / Cost{KeyCount: 1, LifetimeCount: 1, CopiedBytes: kv.MaxKeyBytes}.EstimateTime()), budget.maxTime != 0
+}
 
 // EndCommit charges and returns the cost of each started commit, since a refused one has done its work too.
 func (k *Keyspace) EndCommit(context replicated.Context, isApplied bool) Cost {
@@ -213,7 +220,8 @@ func (k *Keyspace) EndCommit(context replicated.Context, isApplied bool) Cost {
 	} else {
 		k.entry.copiedBytes += budget.total.CopiedBytes
 	}
-	if unpacedTime := budget.getUnpacedTime(); context.Level >= replicated.LevelIntegrity && !budget.isBacklogged && unpacedTime > freeTime {
+	// A commit that is refused at maxTime belongs to the last class that had room.
+	if unpacedTime := min(budget.getUnpacedTime(), cmp.Or(budget.maxTime, noTimeLimit)); unpacedTime > freeTime && context.Level >= replicated.LevelIntegrity {
 		k.backlog.addCharge(charge{k.entry.index, budget.user, unpacedTime})
 	}
 	return budget.total

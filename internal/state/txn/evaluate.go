@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"errors"
 	"strconv"
 	"time"
 
@@ -20,6 +21,9 @@ func (s *WriteSet) evaluateOperations(editor *tree.Editor, operations []kv.Opera
 	s.reset(editor, len(operations))
 	sequence := kv.SequentialKeys{Version: version}
 	for index := range operations {
+		if s.budget.maxTime != 0 && errors.Is(s.Err, kv.ErrOverloaded) {
+			return // No other refusal needs to take precedence.
+		}
 		switch operation := &operations[index]; operation.Kind {
 		case kv.OperationPut:
 			s.addBlindWrite(convertPut(operation))

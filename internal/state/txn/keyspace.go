@@ -22,11 +22,11 @@ type Keyspace struct {
 	ledger      quotaLedger
 	deletions   deletionTable
 	directories directoryTable
-	// backlog has the costly commits that the leader had not published when it proposed the current entry, by their log index.
+	backlog     backlogTable
 	// rangeDebts has the large range work that is not paid yet, by the log time at which it is.
-	backlog, rangeDebts chargeTable
-	entry               entryState
-	writeSet            WriteSet // reused for each commit
+	rangeDebts chargeTable
+	entry      entryState
+	writeSet   WriteSet // reused for each commit
 }
 
 // Start replaces the tree by base. It precedes the first commit.
