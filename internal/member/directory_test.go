@@ -112,8 +112,8 @@ func TestManifestVersionFollowsFeatureLevel(t *testing.T) {
 		c.requireConvergence()
 		content, err := c.members[0].disk.UnsafeGetFileDataBuffer("/data/MANIFEST")
 		c.requireNoError(err)
-		if version := int(content[8]); version != index+3 {
-			t.Errorf("the manifest has version %d at feature level %d, expected %d", version, c.members[0].snapshot.Level, index+3)
+		if version := int(content[8]); version != 3+2*index {
+			t.Errorf("the manifest has version %d at feature level %d, expected %d", version, c.members[0].snapshot.Level, 3+2*index)
 		}
 	}
 }

@@ -112,7 +112,7 @@ func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error
 		opened.Remnant = convertRemnant(storage.ReadWitnessRemnant(config.BuildStorageOptions()))
 	}
 	opened.Disk, err = Describe(store)
-	excludeEarlierReleases(store, &opened.Disk.State)
+	store.ExcludeEarlierReleases(selectFormat(&opened.Disk.State))
 	if err == nil && opened.Disk.IsDamaged {
 		// The witness then matches only a disk that has the mark.
 		err = store.RevokeWitness()

@@ -48,6 +48,7 @@ func createStore(config *base.Config, machine *statemachine.Machine, isProvision
 		HardState:  hardState,
 		Checkpoint: initial.DescribeCheckpoint(),
 		Export:     state.Export,
+		MinVersion: max(selectFormat(&recovery), apply.SelectFormat(state.Level)),
 	})
 	if err != nil {
 		return apply.Replicated{}, err
@@ -133,11 +134,12 @@ func discardLog(config *base.Config, store *storage.Store, output rejoin.Output)
 	return err
 }
 
-// excludeEarlierReleases keeps release 0.8.0 from taking a State with a generation for corruption.
-func excludeEarlierReleases(store *storage.Store, state *rejoin.State) {
+// selectFormat returns the manifest's version that keeps release 0.8.0 from taking a State with a generation for corruption, or zero.
+func selectFormat(state *rejoin.State) uint32 {
 	if state.Generation > 0 {
-		store.ExcludeEarlierReleases()
+		return storage.CapacityVersion
 	}
+	return 0
 }
 
 // persistOutput performs the writes of output. It returns the open store, which
@@ -147,9 +149,9 @@ func persistOutput(config *base.Config, store *storage.Store, output rejoin.Outp
 		if err = discardLog(config, store, output); err != nil || output.Save.Store == 0 {
 			return nil, err
 		}
-		store, err = storage.Create(config.BuildStorageOptions(), storage.Seed{Identity: buildIdentity(config, *output.Save, raftID)})
+		store, err = storage.Create(config.BuildStorageOptions(), storage.Seed{Identity: buildIdentity(config, *output.Save, raftID), MinVersion: selectFormat(output.Save)})
 	} else if output.Save != nil {
-		excludeEarlierReleases(store, output.Save)
+		store.ExcludeEarlierReleases(selectFormat(output.Save))
 		// A witness vouches for the member's votes in one store only.
 		if store.Identity().Store != output.Save.Store {
 			err = store.RevokeWitness()

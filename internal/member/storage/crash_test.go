@@ -57,13 +57,13 @@ func TestCrashAtEveryOperation(t *testing.T) {
 				// The first write upgrades the manifest, within a segment or at its end.
 				appendUnpadded(t, s, &m, []int{3, 200}[seed%2])
 				if seed >= 13 {
-					s.ExcludeEarlierReleases()
+					s.ExcludeEarlierReleases(formatVersion)
 				}
 			}
 			generator := newWorkload(seed)
 			for stepIndex := range 60 {
 				if seed >= 6 && stepIndex == 10 {
-					s.ExcludeEarlierReleases()
+					s.ExcludeEarlierReleases(formatVersion)
 				}
 				current = generator.generateStep(m)
 				candidates = []model{m, current.after}
@@ -98,7 +98,7 @@ func TestRecoveryAfterWriteErrors(t *testing.T) {
 		failureCount := 0
 		for stepIndex := range 150 {
 			if seed >= 20 && stepIndex >= 10 {
-				s.ExcludeEarlierReleases()
+				s.ExcludeEarlierReleases(formatVersion)
 			}
 			current := generator.generateStep(m)
 			err := current.run(s)

@@ -37,7 +37,7 @@ func TestCrashDuringDirectAppend(t *testing.T) {
 	const stepCount = 40
 	for stepIndex := range stepCount {
 		if stepIndex == stepCount/2 {
-			s.ExcludeEarlierReleases()
+			s.ExcludeEarlierReleases(formatVersion)
 		}
 		if stepIndex%4 == 3 {
 			other := generator.generateStep(m)

@@ -14,8 +14,12 @@ const (
 	initialFormatVersion = 1
 	// sharedFormatVersion is the newest that release 0.8.0 reads, and the oldest under which this build writes a frame.
 	sharedFormatVersion = 3
+	// CapacityVersion is the newest that release 0.9.0 reads. It and the later ones have the layout of sharedFormatVersion.
+	CapacityVersion = 4
+	// IntegrityVersion is the newest that release 0.10.0 reads.
+	IntegrityVersion = 5
 	// formatVersion is the newest version.
-	formatVersion = 4
+	formatVersion = IntegrityVersion
 
 	manifestMagic       = "RCSTMANI"
 	witnessMagic        = "RCSTWITN"

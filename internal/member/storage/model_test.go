@@ -153,7 +153,7 @@ func newSeed() (Seed, model) {
 		hardState: hardState{Term: 1, Commit: 1}, pendingCommit: 1,
 		baseIndex: 1, baseTerm: 1, checkpointIndex: 1, records: [][]byte{[]byte("seed")},
 	}
-	return Seed{m.identity, newHardState(m.hardState), newInfo(1, 1), exportRecords(m.records)}, m
+	return Seed{m.identity, newHardState(m.hardState), newInfo(1, 1), exportRecords(m.records), 0}, m
 }
 
 // createStore bootstraps a store, with a witness.

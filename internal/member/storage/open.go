@@ -17,11 +17,14 @@ type Seed struct {
 	// Export produces the checkpoint's records. If it is nil, the store has no
 	// checkpoint and its log is empty at index zero.
 	Export func(visit func(record []byte) error) error
+	// MinVersion is the argument of Store.ExcludeEarlierReleases for the first manifest.
+	MinVersion uint32
 }
 
 // Create initializes an empty or absent directory atomically. It revokes the witness, if there is one.
 func Create(options Options, seed Seed) (*Store, error) {
 	s := newStore(options)
+	s.ExcludeEarlierReleases(seed.MinVersion)
 	err := s.directory.create()
 	if err == nil {
 		err = s.startLocked(func(names []string) error { return s.createFiles(names, seed) })

@@ -11,19 +11,17 @@ const maxUncountedPaddingBytes = 256 << 20
 
 var zeroPage [pageBytes]byte
 
-// ExcludeEarlierReleases makes the next write record formatVersion in the manifest, after which release 0.8.0 refuses the directory.
-func (s *Store) ExcludeEarlierReleases() {
-	if !s.needsNewestFormat.Load() {
-		s.needsNewestFormat.Store(true)
+// ExcludeEarlierReleases makes the next write record at least version in the manifest. A release that
+// does not read it then refuses the directory before it changes anything.
+func (s *Store) ExcludeEarlierReleases(version uint32) {
+	for current := s.minFormatVersion.Load(); current < version && !s.minFormatVersion.CompareAndSwap(current, version); {
+		current = s.minFormatVersion.Load()
 	}
 }
 
 // selectFormatVersion returns the manifest's version for the next frame.
 func (s *Store) selectFormatVersion() uint32 {
-	if s.needsNewestFormat.Load() {
-		return formatVersion
-	}
-	return max(s.log.version, sharedFormatVersion)
+	return max(s.log.version, sharedFormatVersion, s.minFormatVersion.Load())
 }
 
 // upgradeManifest precedes each frame, which an earlier release could take for corruption.

@@ -106,7 +106,7 @@ func TestOpenRewritesFrameWhoseSyncFailedWithoutWitness(t *testing.T) {
 func TestNewestFormatIsRecordedByNextWriteAndKept(t *testing.T) {
 	options := newOptions(vfs.NewCrashableMem(), vfs.NewCrashableMem())
 	s, _ := createStore(t, options)
-	s.ExcludeEarlierReleases()
+	s.ExcludeEarlierReleases(formatVersion)
 	requireNoError(t, appendText(s, "first"))
 	requireNoError(t, s.Close())
 	s, err := Open(options)

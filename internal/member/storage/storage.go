@@ -87,9 +87,9 @@ type Store struct {
 	lock      io.Closer
 	pool      segmentPool
 	// lastFileNumber is the highest number of any checkpoint file.
-	lastFileNumber    atomic.Uint64
-	needsNewestFormat atomic.Bool
-	directError       atomic.Pointer[error]
+	lastFileNumber   atomic.Uint64
+	minFormatVersion atomic.Uint32
+	directError      atomic.Pointer[error]
 
 	// Owned by the writer.
 	witness      witness
