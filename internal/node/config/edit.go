@@ -5,10 +5,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 )
+
+// editLockTimeout is far above the duration of another edit.
+const editLockTimeout, editLockInterval = 3 * time.Second, 5 * time.Millisecond
 
 // editFile replaces the file at path, atomically and durably, by what edit makes of its contents. A lock on its directory orders concurrent edits.
 func editFile(path string, edit func(contents []byte) ([]byte, error)) error {
@@ -21,7 +25,12 @@ func editFile(path string, edit func(contents []byte) ([]byte, error)) error {
 		return err
 	}
 	defer directory.Close()
-	_ = unix.Flock(int(directory.Fd()), unix.LOCK_EX) // NFS cannot lock a directory, and each edit is still atomic there.
+	// NFS cannot lock a directory, and any reader can hold the lock. Each edit is still atomic without it.
+	for deadline := time.Now().Add(editLockTimeout); time.Now().Before(deadline); time.Sleep(editLockInterval) {
+		if !errors.Is(unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
+			break
+		}
+	}
 	contents, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -47,9 +56,26 @@ func replaceFile(path string, contents []byte) error {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }() // It only removes the temporary file after an error.
-	_, err = file.Write(contents)
-	if err = errors.Join(err, file.Chown(int(previous.Uid), int(previous.Gid))); err != nil {
+	if _, err := file.Write(contents); err != nil {
+		return err
+	}
+	if err := file.Chown(int(previous.Uid), int(previous.Gid)); errors.Is(err, unix.EPERM) {
+		_ = file.Cleanup() // The temporary file has shown that the contents fit.
+		return overwriteFile(path, contents)
+	} else if err != nil {
 		return err
 	}
 	return file.CloseAtomicallyReplace()
+}
+
+// overwriteFile is for a user who may write the file, and cannot give another one its owner.
+func overwriteFile(path string, contents []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(contents); err == nil {
+		err = errors.Join(file.Truncate(int64(len(contents))), file.Sync())
+	}
+	return errors.Join(err, file.Close())
 }
