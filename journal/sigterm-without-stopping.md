@@ -39,11 +39,12 @@ That replaced the stop, the scan of all processes, the probing of new process ID
 The first version started the grace period after one walk. A parent that dies at once passes its children to the launcher before they are listed, so that walk can miss whole subtrees. Walks now repeat until one finds nothing.
 
 It also signaled each level as it found it, for the least delay. A model testing it showed that a [forwarding wrapper](bugs/forwarded-sigterm-kills-checkpoint-step.md) and a
-[pipeline](bugs/preempted-pipeline-ends-before-sigterm.md) then overtake the walk nearly every time. Each walk now lists the tree first, marks the descendants of a responding process before its signal, and signals responders first.
+[pipeline](bugs/preempted-pipeline-ends-before-sigterm.md) then overtake the walk nearly every time. Each walk now lists the tree first, marks the descendants of a responding process before its signal, and signals a pipeline from its end. Signaling all responders first [failed too](bugs/responding-producer-ends-pipeline-early.md).
 
 ## Limits
 
 - A worker that a surviving process starts between its mark and its signal counts as a step, and gets only SIGKILL. That is one system call apart, or below a responding ancestor as many as the job has responders.
 - A process that takes the signal with `signalfd`, is not the launcher's own child, and exits before the next walk, counts as having died of it. A step that it left in the background then gets SIGTERM.
 - A process with a real `RLIMIT_RTTIME`, or whose limits may not be changed, has its children listed before its signal instead, and [new orphans count as its steps](bugs/unmarked-rank-step-gets-sigterm.md).
+- Signals are not simultaneous. A consumer that is older than its producer, as through a named pipe, can see the end of its input first.
 - If `hidepid` hides a parent, its children are found by a scan of the visible processes, or once they are orphans.

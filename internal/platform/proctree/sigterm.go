@@ -19,6 +19,8 @@ type sigtermSender struct {
 	tree *Tree
 	// recipients has the processes that have had their SIGTERM, by ID.
 	recipients map[int]*recipient
+	// earlyPIDs has the children that the recipients without a mark had just before their signals.
+	earlyPIDs map[int]bool
 	// mayHaveUnmarkedStep is set while a recipient without a mark may respond.
 	mayHaveUnmarkedStep bool
 }
@@ -30,9 +32,8 @@ type recipient struct {
 	isResponding bool
 	// nestedTree is set if the process has a Tree, to which it forwards the signal.
 	nestedTree *limitMarker
-	// earlyChildren replaces the mark of a process whose limits the caller may not change.
-	earlyChildren []process
-	isUnmarked    bool
+	// isUnmarked is set if the caller could not change the process's limit.
+	isUnmarked bool
 }
 
 // HasSentSIGTERM changes to true before Terminate sends its first signal, and so before any step exists.
@@ -60,15 +61,14 @@ type worker struct {
 	// added is nil if the process has had its SIGTERM.
 	added    *recipient
 	children []*worker
-	// hasResponder is set if the process or a descendant is known to respond to SIGTERM.
-	hasResponder, isMarked bool
+	isMarked bool
 }
 
 // signalWorkers signals every process that one walk finds and that is no step. It lists them all first, so that the signals follow each other closely.
 func (s *sigtermSender) signalWorkers(ctx context.Context) {
 	root, stoppedPIDs := s.listWorkers(ctx)
 	for _, next := range root.orderSignals() {
-		next.markSubtree()
+		s.markSubtree(next)
 		next.added.isSettled = syscall.Kill(next.pid, syscall.SIGTERM) != nil
 	}
 	// The job may be suspended. Children come first, so that no parent orphans a stopped group by its exit.
@@ -106,27 +106,19 @@ func (s *sigtermSender) listWorkers(ctx context.Context) (root *worker, stoppedP
 	return root, stoppedPIDs
 }
 
-// orderSignals returns the new workers below w. None must act on the end of another before it has its own signal. So a parent precedes
-// its children, and those that respond precede those that die. Among siblings the newest is first, because that is a pipeline's consumer.
+// orderSignals returns the new workers below w. None must act on the end of another before it has its own signal. So a parent precedes its
+// children, and the newest sibling is first, because that is a pipeline's consumer. Among the children of w, which are the ranks, those that respond are first.
 func (w *worker) orderSignals() []*worker {
-	w.findResponders()
 	var first, last []*worker
-	for _, next := range w.appendDescendants(nil) {
-		if next.added != nil && next.hasResponder {
-			first = append(first, next)
-		} else if next.added != nil {
-			last = append(last, next)
+	for _, child := range slices.Backward(w.children) {
+		subtree := slices.DeleteFunc(child.appendDescendants([]*worker{child}), func(next *worker) bool { return next.added == nil })
+		if slices.ContainsFunc(subtree, func(next *worker) bool { return next.added.isResponding }) {
+			first = append(first, subtree...)
+		} else {
+			last = append(last, subtree...)
 		}
 	}
 	return append(first, last...)
-}
-
-func (w *worker) findResponders() bool {
-	w.hasResponder = w.added != nil && w.added.isResponding
-	for _, child := range w.children {
-		w.hasResponder = child.findResponders() || w.hasResponder
-	}
-	return w.hasResponder
 }
 
 func (w *worker) appendDescendants(ordered []*worker) []*worker {
@@ -137,18 +129,21 @@ func (w *worker) appendDescendants(ordered []*worker) []*worker {
 }
 
 // markSubtree precedes the signal of w. A process that responds may forward the signal to its descendants before they get their own.
-func (w *worker) markSubtree() {
+func (s *sigtermSender) markSubtree(w *worker) {
 	if w.added != nil && w.added.isResponding && !w.isMarked {
 		for _, descendant := range w.appendDescendants(nil) {
-			descendant.setMark()
+			s.setMark(descendant)
 		}
 	}
-	w.setMark()
+	s.setMark(w)
 }
 
-func (w *worker) setMark() {
+func (s *sigtermSender) setMark(w *worker) {
 	if w.added != nil && !w.isMarked && setOriginMark(w.pid) != nil {
-		w.added.isUnmarked, w.added.earlyChildren = true, new(childLister).listChildren(w.pid)
+		w.added.isUnmarked = true
+		for _, child := range new(childLister).listChildren(w.pid) {
+			s.earlyPIDs[child.pid] = true
+		}
 	}
 	w.isMarked = true
 }
@@ -162,12 +157,12 @@ func (s *sigtermSender) isExempt(child process) bool {
 	if parent != nil && parent.nestedTree != nil && !parent.nestedTree.isAbsentFrom(child.pid) {
 		return true
 	}
-	if parent != nil && parent.isUnmarked && !slices.Contains(parent.earlyChildren, child) {
+	if parent != nil && parent.isUnmarked && !s.earlyPIDs[child.pid] {
 		origin = parent
 	}
 	if origin == nil && child.parentPID == os.Getpid() {
 		// Any new orphan may be the step of a process without a mark.
-		return s.mayHaveUnmarkedStep
+		return s.mayHaveUnmarkedStep && !s.earlyPIDs[child.pid]
 	}
 	return origin != nil && origin.mayRespond()
 }

@@ -38,7 +38,7 @@ func (t *Tree) Terminate(ctx context.Context, onSent func()) {
 
 // signalAndWait returns once no process is left that the caller may signal, or ctx has ended.
 func (t *Tree) signalAndWait(ctx context.Context, onSent func()) {
-	sender := sigtermSender{tree: t, recipients: map[int]*recipient{}}
+	sender := sigtermSender{tree: t, recipients: map[int]*recipient{}, earlyPIDs: map[int]bool{}}
 	isIncomplete := sender.signalAllWorkers(ctx)
 	if onSent != nil {
 		onSent()
