@@ -43,7 +43,8 @@ Two requirements bound every rule. A power loss of all members, which may tear e
 | A corrupt directory's commits | 1,941 |
 | None needed: two rolled-back disks of five | 16,151 |
 
-Each also has random schedules with single polls, three reboots, a power loss and six elections.
+With a backup and an election, the first two have 62,245 and 8,539,056 states. The search with a learner and an election was stopped at 9 GB.
+Each also has random schedules with single polls, reboots, a power loss and six elections. 5,000 schedules of each of the 21 random scenarios passed. The earlier large searches were not repeated.
 
 The fair schedule now elects the oldest log first, and checks safety after its commit. Before, it found a lost entry only if a log that held it was overwritten, and one defect was detected only by the luck of a hash order.
 Not modelled: the halt, and the order of a member's own write and its announcement. `internal/member/lostcommit_test.go` runs those on real Raft.

@@ -56,7 +56,7 @@ type Opened struct {
 // Open verifies the data directory and replays its log. It blocks, and leaves a corrupt one
 // untouched, since that may be the last copy until the peers have answered.
 func (d *Directory) Open() (Opened, error) {
-	if err := cmp.Or(checkVolume(d.Config.FS), checkDivergenceMarker(&d.Config)); err != nil {
+	if err := cmp.Or(checkVolume(&d.Config), checkDivergenceMarker(&d.Config)); err != nil {
 		return Opened{}, err
 	}
 	store, err := storage.Open(d.Config.BuildStorageOptions())

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/storage"
 )
 
 // A store names its files by path. After a mount, an unmount or a rename, the path is that of another directory, whose files the
@@ -72,14 +73,18 @@ func isMountPoint(path string) bool {
 	return own.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 || own.Dev_major != parent.Dev_major || own.Dev_minor != parent.Dev_minor
 }
 
-// checkVolume fails while nothing is mounted where this process last had its data directory.
+// checkVolume fails while nothing is mounted where this process last had its data directory, unless the unmount has uncovered a store.
 // A recovery into the bare mount point would make the volume, which has lost nothing, a bad disk.
-func checkVolume(fs vfs.FS) error {
-	if retainer, isRetainer := fs.(*LockRetainer); isRetainer && retainer.mountPoint != "" && !isMountPoint(retainer.mountPoint) {
-		retainer.ReleaseLock()
-		return fmt.Errorf("the volume at %q is not mounted; mount it or a new one, or restart the member to recover without it", retainer.mountPoint)
+func checkVolume(config *base.Config) error {
+	retainer, isRetainer := config.FS.(*LockRetainer)
+	if !isRetainer || retainer.mountPoint == "" || isMountPoint(retainer.mountPoint) {
+		return nil
 	}
-	return nil
+	if sizes, err := storage.ListFileSizes(config.BuildStorageOptions()); err != nil || len(sizes) > 0 {
+		return err
+	}
+	retainer.ReleaseLock()
+	return fmt.Errorf("the volume at %q is not mounted; mount it or a new one, or restart the member to recover without it", retainer.mountPoint)
 }
 
 // Create implements vfs.FS.

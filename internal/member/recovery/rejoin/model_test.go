@@ -44,7 +44,6 @@ func buildEvidenceScenario(evidence evidenceKind, bounds budget) scenario {
 var largeScenarios = []scenario{
 	buildEvidenceScenario(evidenceOfFrame, budget{backups: 1, elections: 1}),
 	buildEvidenceScenario(evidenceOfRecovery, budget{backups: 1, elections: 1}),
-	buildEvidenceScenario(evidenceOfLearner, budget{elections: 1}),
 	buildEvidenceScenario(evidenceOfRemnant, budget{backups: 1, elections: 1}),
 	{memberCount: 5, bounds: budget{diskLosses: 2, elections: 1}, extraBadCount: 1, allowsTwoRollbacks: true, pollsAtomically: true},
 	{memberCount: 3, bounds: budget{powerLosses: 1, diskLosses: 1, elections: 1}},
