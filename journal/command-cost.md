@@ -44,7 +44,7 @@ the expiry after a commit of TTL keys could end one large lease for each 4,096 o
 
 All figures are from 5 cores of a shared machine with a load average of 30 to 50, so only large differences mean anything.
 
-`TestAmplification` has 29 shapes. Reduced to the calls that 0.9.0 has, its first 27 failed there in 8 of the runs at level 7, with up to 631 MiB of heap and 451 MiB of nodes against bounds of 240 and 160.
+`TestAmplification` has 30 shapes. Reduced to the calls that 0.9.0 has, its first 27 failed there in 8 of the runs at level 7, with up to 631 MiB of heap and 451 MiB of nodes against bounds of 240 and 160.
 
 A member with 6 GiB that 0.9.0 left crashing on one commit of 92,340 appends serves again 3.0 s after its start, with a peak of 4,660 MiB. `backup --data-dir` takes 6.6 s under the same limit.
 

@@ -111,17 +111,18 @@ func buildScatteredShape(addElement func(commit *kv.Txn, key string)) amplifying
 func listAmplifyingShapes() map[string]amplifyingShape {
 	const leaseCount, leaseKeyCount = 8, 2000
 	shapes := map[string]amplifyingShape{
-		"large copies":           buildTransferShape(kv.OperationCopyOverwriting, "", 30, 1<<20, 16, 0),
-		"small copies":           buildTransferShape(kv.OperationCopyOverwriting, "", 1, 120<<10, 4000, 0),
-		"copies of inline":       buildTransferShape(kv.OperationCopy, "", 60, kv.MaxInlineBytes, 3000, 0),
-		"copies with a TTL":      buildTransferShape(kv.OperationCopyOverwriting, "", 128, 0, 400, time.Hour),
-		"moves of long keys":     buildTransferShape(kv.OperationMove, longName, 120, 0, 1200, 0),
-		"moves of short keys":    buildTransferShape(kv.OperationMoveOverwriting, "", 128, 0, 800, 0),
-		"one commit's appends":   buildAppendShape(7000, tree.ChunkBytes-2, 1),
-		"small appends":          buildAppendShape(7000, tree.ChunkBytes-2, 350),
-		"inline appends":         buildAppendShape(20_000, kv.MaxInlineBytes-1, 2),
-		"interleaved appends":    buildInterleavedShape(2400, 20, 1),
-		"appends between builds": buildInterleavedShape(100, 1, 40),
+		"large copies":                       buildTransferShape(kv.OperationCopyOverwriting, "", 30, 1<<20, 16, 0),
+		"small copies":                       buildTransferShape(kv.OperationCopyOverwriting, "", 1, 120<<10, 4000, 0),
+		"copies of inline":                   buildTransferShape(kv.OperationCopy, "", 60, kv.MaxInlineBytes, 3000, 0),
+		"copies with a TTL":                  buildTransferShape(kv.OperationCopyOverwriting, "", 128, 0, 400, time.Hour),
+		"moves of long keys":                 buildTransferShape(kv.OperationMove, longName, 120, 0, 1200, 0),
+		"moves of short keys":                buildTransferShape(kv.OperationMoveOverwriting, "", 128, 0, 800, 0),
+		"one commit's appends":               buildAppendShape(7000, tree.ChunkBytes-2, 1),
+		"small appends":                      buildAppendShape(7000, tree.ChunkBytes-2, 350),
+		"inline appends":                     buildAppendShape(20_000, kv.MaxInlineBytes-1, 2),
+		"interleaved appends":                buildInterleavedShape(2400, 20, 1),
+		"interleaved appends past the limit": buildInterleavedShape(4800, 20, 1),
+		"appends between builds":             buildInterleavedShape(100, 1, 40),
 		"copies of an appended value": {
 			func() []kv.Txn { return buildPuts("a/", 1, 100, 0) }, 1,
 			func(int, *rand.Rand) kv.Txn {

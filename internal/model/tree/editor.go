@@ -29,9 +29,9 @@ const (
 // kv.MaxInlineBytes until the batch is applied. Keys and values must be within the limits of package kv,
 // and versions must not be zero. The slices that it returns stay valid, and the caller must not modify them.
 type Editor struct {
-	// BoundsRewrites makes the chunks that appends will replace count against MaxBufferedBytes. That frees them early if
+	// MaxRewrittenBytes, unless it is zero, bounds the chunks that the buffered appends will replace. Applying them early frees those if
 	// nothing else retains the previous tree, but a later append to the same value then rewrites its chunk again.
-	BoundsRewrites bool
+	MaxRewrittenBytes int
 
 	base   Tree
 	writes []write // not yet applied to base, oldest first
@@ -46,8 +46,8 @@ type Editor struct {
 	replaced     Replacement // by flushes since the last Seal
 	chunkHashes  ChunkHashes
 	scans        scanState
-	// bufferedBytes counts against MaxBufferedBytes.
-	bufferedBytes int
+	// bufferedBytes counts against MaxBufferedBytes, and rewrittenBytes against MaxRewrittenBytes.
+	bufferedBytes, rewrittenBytes int
 
 	// From Seal until waitForBase, base is zero, buildBase returns it, and sealedBound bounds its Size.
 	buildBase   func() Tree
@@ -140,9 +140,7 @@ func (e *Editor) Append(key string, suffix []byte, version uint64) {
 		last.pending.version, last.pending.tail = version, append(last.pending.tail, suffix...)
 	} else if item := e.Item(key); item.IsChunked() {
 		e.chargeAppend(key, int(item.Size), len(suffix))
-		if e.BoundsRewrites {
-			e.bufferedBytes += ComputeRewrittenBytes(int(item.Size))
-		}
+		e.rewrittenBytes += ComputeRewrittenBytes(int(item.Size))
 		e.addWrite(key, kv.Item{}, &pendingValue{version: version, keptBytes: int(item.Size), tail: slices.Clone(suffix)})
 	} else {
 		e.addPending(key, &pendingValue{version: version, tail: append(item.Data, suffix...)})
@@ -168,7 +166,7 @@ func (e *Editor) Delete(key string) {
 }
 
 func (e *Editor) flushIfFull() {
-	if e.bufferedBytes >= MaxBufferedBytes {
+	if e.bufferedBytes >= MaxBufferedBytes || e.MaxRewrittenBytes != 0 && e.rewrittenBytes > e.MaxRewrittenBytes {
 		e.flush()
 	}
 }
@@ -239,7 +237,7 @@ func (e *Editor) Seal(done func(tree Tree, replaced Replacement)) (build func() 
 		e.spareWrites = nil
 	}
 	e.deletedPrefixes, e.lastWrites, e.indexedCount, e.added, e.replaced = kv.PrefixSet{}, nil, 0, Size{}, Replacement{}
-	e.scans, e.bufferedBytes = scanState{}, 0
+	e.scans, e.bufferedBytes, e.rewrittenBytes = scanState{}, 0, 0
 	return e.buildBase
 }
 

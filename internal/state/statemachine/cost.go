@@ -31,7 +31,7 @@ func splitBacklog(batch []byte) (entryCount uint64, rest []byte) {
 }
 
 func (m *Machine) startEntry(batch []byte) {
-	m.keys.GetEditor().BoundsRewrites = false
+	m.keys.GetEditor().MaxRewrittenBytes = 0
 	entryCount, _ := splitBacklog(batch)
 	m.keys.StartEntry(m.getContext(), m.index, m.index-1-min(entryCount, m.index-1))
 }
@@ -73,7 +73,7 @@ func (m *Machine) makeRoomInEntry(commitCost txn.Cost) {
 	released.Index, released.Tree = 0, tree.New(released.Tree.Seed())
 	m.published.Store(&released)
 	m.pending.IsReset, m.pending.Keys, m.pending.Prefixes, m.pending.writes = true, nil, nil, history.CommitList{}
-	m.releasedBytes, m.keys.GetEditor().BoundsRewrites = previousBytes, true
+	m.releasedBytes, m.keys.GetEditor().MaxRewrittenBytes = previousBytes, m.keys.GetMaxRewrittenBytes()
 	if m.OnRelease != nil {
 		m.OnRelease()
 	}

@@ -55,9 +55,7 @@ func (s *WriteSet) evaluateOperations(editor *tree.Editor, operations []kv.Opera
 func (s *WriteSet) ReplayOperations(editor *tree.Editor, operations []kv.Operation, version uint64) Cost {
 	s.budget = commitBudget{total: computeRequestCost(0, operations)}
 	s.evaluateOperations(editor, operations, version)
-	for index := range s.Writes {
-		s.Writes[index].applyTo(editor, version)
-	}
+	s.applyWrites(version)
 	return s.budget.total
 }
 

@@ -64,9 +64,9 @@ func (k *Keyspace) EvaluateOperations(operations []kv.Operation, version uint64)
 
 // ApplyWrites changes the tree by the evaluated writes, and records their deletions for conditions.
 func (k *Keyspace) ApplyWrites(version uint64, level replicated.Level) {
+	k.writeSet.applyWrites(version)
 	for index := range k.writeSet.Writes {
 		next := &k.writeSet.Writes[index]
-		next.applyTo(k.editor, version)
 		if next.Kind == WriteDeletePrefix {
 			k.ledger.epoch++
 			k.recordDeletion(next.Key, true, version, level)

@@ -24,6 +24,7 @@ func TestMergedAppendsWriteTheSameTree(t *testing.T) {
 			}
 		}), 1, 60).Draw(t, "operations")
 		separate, merged := tree.New(1).Edit(), tree.New(1).Edit()
+		merged.MaxRewrittenBytes = rapid.IntRange(0, 1).Draw(t, "maxRewrittenBytes")
 		for single := range slices.Chunk(operations, 1) {
 			new(WriteSet).ReplayOperations(separate, single, 1)
 			separate.Finish()

@@ -3,6 +3,7 @@ package txn
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -168,6 +169,29 @@ func (s *WriteSet) reset(editor *tree.Editor, expectedCount int) {
 		s.measuredCount, s.deletedPrefixes, s.digits = 0, kv.PrefixSet{}, s.digits[:0]
 	}
 	s.expectedCount, s.ranges = expectedCount, rangeState{freeNameWords: kv.ComputeNameWords(expectedCount)}
+}
+
+// applyWrites changes the editor's keys.
+func (s *WriteSet) applyWrites(version uint64) {
+	writes := s.Writes
+	if s.editor.MaxRewrittenBytes != 0 {
+		writes = groupByKey(writes) // A build between two appends to one value would rewrite its chunk twice.
+	}
+	for index := range writes {
+		writes[index].applyTo(s.editor, version)
+	}
+}
+
+// groupByKey returns writes with the same effect, in which those of one key are adjacent unless a prefix deletion separates them.
+func groupByKey(writes []Write) []Write {
+	grouped, start := slices.Clone(writes), 0
+	for end := range len(grouped) + 1 {
+		if end == len(grouped) || grouped[end].Kind == WriteDeletePrefix {
+			slices.SortStableFunc(grouped[start:end], func(a, b Write) int { return strings.Compare(a.Key, b.Key) })
+			start = end + 1
+		}
+	}
+	return grouped
 }
 
 // addBlindWrite adds a put or a deletion without reading its key.
