@@ -22,6 +22,9 @@ const reuseTime = 2 * time.Second
 // cleanupPollInterval separates the checks of Reclaim: the runtime offers no way to wait for its cleanups.
 const cleanupPollInterval = 100 * time.Microsecond
 
+// maxIdlePolls is a count and not a time, so that a pause of the process does not end the wait.
+const maxIdlePolls = 2000
+
 // generationQueue releases generations whose handles are unreachable, in the background.
 type generationQueue struct {
 	queueMutex  sync.Mutex
@@ -53,12 +56,37 @@ var reclaimer generationQueue
 // Reclaim runs a garbage collection, and returns once the nodes of the trees that it found unreachable are freed.
 func Reclaim() {
 	runtime.GC()
+	cleanups.waitUntilExecuted(readCleanupCounts)
+	reclaimer.releaseUnreachable(false)
+}
+
+func readCleanupCounts() (queuedCount, executedCount uint64) {
 	samples := []metrics.Sample{{Name: "/gc/cleanups/queued:cleanups"}, {Name: "/gc/cleanups/executed:cleanups"}}
 	metrics.Read(samples)
-	for queuedCount := samples[0].Value.Uint64(); samples[1].Value.Uint64() < queuedCount; metrics.Read(samples) {
+	return samples[0].Value.Uint64(), samples[1].Value.Uint64()
+}
+
+// cleanupWaiter waits for the runtime's cleanups. When GOMAXPROCS falls, as it does with the process's CPU limit,
+// the runtime strands those that a removed P has queued, and still counts them.
+type cleanupWaiter struct {
+	mutex         sync.Mutex
+	strandedCount uint64
+}
+
+var cleanups cleanupWaiter
+
+// waitUntilExecuted takes the remaining cleanups as stranded after maxIdlePolls without progress, and does not wait for those again.
+func (w *cleanupWaiter) waitUntilExecuted(readCounts func() (queuedCount, executedCount uint64)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	queuedCount, executedCount := readCounts()
+	for idleCount := 0; executedCount+w.strandedCount < queuedCount && idleCount < maxIdlePolls; idleCount++ {
 		time.Sleep(cleanupPollInterval)
+		if _, count := readCounts(); count != executedCount {
+			executedCount, idleCount = count, 0
+		}
 	}
-	reclaimer.releaseUnreachable(false)
+	w.strandedCount = queuedCount - min(executedCount, queuedCount)
 }
 
 func (q *generationQueue) addUnreachable(g *generation) {
