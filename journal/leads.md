@@ -127,9 +127,47 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 - In `exchange` on 0.8.0, 62,500 ranks on each broker all failed with `overloaded`, from its memory for requests. [baselines-0.8.0.md](baselines-0.8.0.md) has the command.
 - `test_polled_watch_completes_batch` failed once on a busy machine, and its message was not kept. It passed beside 8, 24 and 56 busy loops on two cores, and in 24 runs with
   random pauses of the nodes. Batches also completed with link delays above the poll's timeout, and with a paused follower. At 56 loops it took 127 s for two deadlines of 60 s and its commits, so the deadline is the first suspect.
-- `group-change-misses-sigterm` failed once beside the other scenarios: 1 of 73 jobs took the grace period of 3 s to end. The script measures only that time, so a missed SIGTERM and a stall look alike.
   It passed in the previous full run, and in five concurrent runs afterwards. It starts no PMIx helper, so it does not reach the skipped scan of `/proc`. The cause is unknown, and the script is unchanged.
 - Under the default limit, a heavy user's single caller with a timeout of 30 ms, on a broker of its own, sometimes falls from 650 commits a second to 9. [The check of rates](promise-check-0.9.0-clients-and-rates.md) saw that in 1 of 8 periods.
+
+## Open leads of release 0.10.0
+
+Models listed these while they tested the release's fixes. They come from reading, unless they say otherwise.
+
+**Loss or wrong answers**
+
+- Garbled last frames on a majority still look like a power loss, unless [one bit or the padding](recovery-evidence.md) is wrong.
+- A received checkpoint that does not fit beside the state is installed without the comparison of timelines. `force-recover` misses a conflict whose index is compacted.
+- A spare with a corrupt checkpoint deletes its files beside a recovered majority that lacks its commit. An empty member can create its store in a bare mount point.
+- Members of 0.9.0 ignore a halt, so during an upgrade `force-recover` may refuse because they have a leader.
+- After a bootstrap, a leaf with the new file below a relay with the old one never probes the new members. A scheduler that reaches a mistakenly bootstrapped sole voter uses it.
+- Commits between a divergence and the next comparison of digests are acknowledged.
+- A Go call that starts before a canceled `Fence` of the same rank has returned gets a new ticket, and could join the next round.
+- `lock --session FILE` beside another `ROOTCAST_SESSION` leaves its program an old token. A session's save that times out on its lock leaves the old token.
+- A prefix's next user may briefly see the previous user's waits on a lagging broker.
+- An interrupt during the last deletion of PyTorch's `queue_pop` drops its element. `revoke_lease(id)` ends a waiter only at its next renewal.
+- A `--brokers-file` with only CR as its line ending loses every host after a comment.
+
+**Availability**
+
+- A member whose own checkpoint has more leases than fit in memory probably dies without the documented message.
+- Appends to inline values of 2 KiB look undercharged: on shared cores, restarts took up to 15 s, and a lease of 5 s ended (seen). A flood of copies of 1 KiB keys took 10 s to replay under 1 GiB (seen).
+- Near a full quota, each commit can force a build that its cost does not count. Refused costly commits have no queue, and all users with full access share one backlog.
+- A voter whose link is slower than the log falls behind again after its checkpoint. A shortage of memory still aborts a backup.
+- A leaf returned to a relay whose port drops only full-size packets, and stalled for 22 s (seen once).
+- `recovery-deletes-last-copy-of-commit` once took 17 s under load, as if refused, and not again in 166 runs. `force-recover` at once after two lost disks was refused, because the old leader had not stepped down (seen once).
+- Three members that ran on stale copies, and then got their directories back, still demanded `force-recover` (seen once).
+
+**Preemption**
+
+- The timer for SIGKILL also bounds the sending of SIGTERM. On a starved CPU, a grace period of 3 s still lost checkpoints (seen; not traced).
+- A launcher of 0.9.0 deletes the job's prefix after `--timeout`, which a newer one takes for a cancellation.
+- `scancel --signal=USR1` reaches a program twice (seen).
+
+**Other**
+
+- The replacement of the cluster file drops its POSIX ACL.
+- Code that served only nodes of 0.8.0 remains: the branches below `RevisionCapacity` for brokers, `SupportsForcedUpgrade`, and the outputs that name that release.
 
 ## The regression scripts of 0.4.0, on 0.9.0
 
