@@ -67,3 +67,22 @@ func TestFenceHasTheVersionOfItsLogIndex(t *testing.T) {
 	runTestFence(t, client.NewSession())
 	expectEqual(t, "SinceVersion after an idle period", getRequests[*wire.Fence](broker)[1].SinceVersion, 5000)
 }
+
+func TestLostFenceResumesFromItsWrites(t *testing.T) {
+	t.Parallel()
+	broker := startBroker(t, func(request wire.Message) wire.Message {
+		if _, isFence := request.(*wire.Fence); isFence {
+			return newRefusal(kv.CodeOutcomeUnknown)
+		}
+		return releaseEveryRank(request)
+	})
+	broker.enableFences(3)
+	session := dialSession(t, broker)
+	runTestFence(t, session)
+	expected := wire.Resumption{Kind: wire.ResumeSince, Round: 7, Ticket: getRequests[*wire.Fence](broker)[0].Ticket}
+	expectEqual(t, "resumption", getRequests[*wire.ReadIndex](broker)[0].Resumption, expected)
+
+	_, err := session.Barrier(newContext(t, testTimeout), "b", 0, 2)
+	expectError(t, err, nil)
+	expectEqual(t, "resumption of the next call", getRequests[*wire.ReadIndex](broker)[1].Resumption, wire.Resumption{})
+}

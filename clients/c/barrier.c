@@ -255,8 +255,13 @@ static rootcast_status finish_barrier(const struct barrier *barrier, struct roun
 
 static rootcast_status commit_before_barrier(struct barrier *barrier, rootcast_txn txn, rootcast_token *written) {
   rootcast_status status = run_fence_commit(barrier->call, txn, barrier, written);
-  // A broker lets only the rank of an applied part arrive.
-  if (status != ROOTCAST_OK && status != ROOTCAST_OUTCOME_UNKNOWN && barrier->ticket == barrier->new_ticket) barrier->ticket = 0;
+  if (status == ROOTCAST_OUTCOME_UNKNOWN || barrier->ticket != barrier->new_ticket) return status;
+  // A broker lets a rank arrive only after its part was applied. The store may have evicted the outcomes that followed since_version.
+  if (status != ROOTCAST_OK) {
+    barrier->ticket = 0;
+  } else if (barrier->is_since) {
+    barrier->position = written->version - 1;
+  }
   return status;
 }
 

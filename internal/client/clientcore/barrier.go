@@ -188,8 +188,12 @@ func (b *Barrier) setResumption(round joinedRound) {
 
 // resumeRound makes the lookup ask whether round's call counted, and the session's next call too.
 func (b *Barrier) resumeRound(round joinedRound) {
+	_, _ = b.session.recordRound(b.key, b.getResumedRound(), round) // joinRound reports a full table.
 	b.setResumption(round)
-	_, _ = b.session.recordRound(b.key, joinedRound{}, round) // joinRound reports a full table.
+}
+
+func (b *Barrier) getResumedRound() joinedRound {
+	return joinedRound{b.resumption.Round, b.resumption.Ticket, b.resumption.Kind == wire.ResumeSince}
 }
 
 // NewProxiedBarrier returns a call of client.Session.BarrierWithHistory.
@@ -294,7 +298,7 @@ func (b *Barrier) ApplyReply(connection *Connection) error {
 
 // joinRound applies lookupReply.
 func (b *Barrier) joinRound() {
-	reply, resumed := &b.lookupReply, joinedRound{b.resumption.Round, b.resumption.Ticket, b.resumption.Kind == wire.ResumeSince}
+	reply, resumed := &b.lookupReply, b.getResumedRound()
 	b.session.raiseToken(reply.Version, true)
 	b.Phase, b.round = PhaseArrival, joinedRound{position: reply.Round, ticket: cmp.Or(resumed.ticket, b.round.ticket)}
 	switch {

@@ -152,9 +152,15 @@ func (f *Fence) finishAttempt(connection *Connection, err error) error {
 	return nil
 }
 
+// finishWrites narrows the resumption of a lost wire.Fence, whose rank a broker lets arrive only after its part was applied.
 func (f *Fence) finishWrites(_ CommitResult, err error) error {
-	if b := f.Barrier; err != nil && !errors.Is(err, kv.ErrOutcomeUnknown) && b.resumption.Ticket == f.Request.Ticket {
-		b.session.deleteRound(b.key, b.round) // A broker lets only the rank of an applied part arrive.
+	switch b := f.Barrier; {
+	case b.resumption.Ticket != f.Request.Ticket, errors.Is(err, kv.ErrOutcomeUnknown):
+	case err != nil:
+		b.session.deleteRound(b.key, b.round)
+	case b.resumption.Kind == wire.ResumeSince:
+		// The store may have evicted the outcomes that followed SinceVersion.
+		b.resumeRound(joinedRound{position: f.commit.Reply.Version - 1, ticket: b.resumption.Ticket, isSince: true})
 	}
 	f.commit.Release()
 	f.commit, f.areWritesApplied, f.Request.Commit.Body = nil, err == nil, nil

@@ -48,7 +48,7 @@ const (
 	// With Ticket 0, it asks whether the rank counted in a round after the last one whose outcome
 	// the caller got. Round is then one more than the Arrive.Round of that call, or zero.
 	ResumeRecent
-	// ResumeSince is ResumeRound for a Fence, whose Round the caller has not learned. Resumption.Round is a version that preceded that call.
+	// ResumeSince is ResumeRound for a Fence, whose Round the caller has not learned. Resumption.Round is a version that preceded that call's arrival.
 	ResumeSince
 )
 

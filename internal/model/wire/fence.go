@@ -15,7 +15,7 @@ import (
 //     Round, with which the broker adds the ranks of the applied parts to its ArrivalSet.
 //  3. A FenceReply ends the call, or says whether a Commit of the same body or an Arrive continues it.
 //  4. After CodeOutcomeUnknown or a lost connection, send the same body as a Commit, to any broker.
-//     If that succeeds, pass the barrier with ResumeSince and the same ticket.
+//     If that succeeds, pass the barrier with ResumeSince, the version before the commit's, and the same ticket.
 //
 // A Fence may be delayed beyond the end of its call. So the broker adds its rank only if no round of the barrier has
 // ended after Fence.SinceVersion: the Round is then the one that a ReadIndex would have returned at the start of the call.
