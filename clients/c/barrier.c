@@ -256,7 +256,7 @@ static rootcast_status finish_barrier(const struct barrier *barrier, struct roun
 static rootcast_status commit_before_barrier(struct barrier *barrier, rootcast_txn txn, rootcast_token *written) {
   rootcast_status status = run_fence_commit(barrier->call, txn, barrier, written);
   if (status == ROOTCAST_OUTCOME_UNKNOWN || barrier->ticket != barrier->new_ticket) return status;
-  // A broker lets a rank arrive only after its part was applied. The store may have evicted the outcomes that followed since_version.
+  // A broker lets a rank arrive only after its part was applied. The outcomes after since_version may be evicted.
   if (status != ROOTCAST_OK) {
     barrier->ticket = 0;
   } else if (barrier->is_since) {
