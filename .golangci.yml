@@ -79,12 +79,13 @@ linters:
             - holloway.example/rootcast/internal/platform/bootclock
         data:
           list-mode: lax
-          files: ["**/internal/{platform/slab,model/tree,model/wire,model/admin,member/storage,member/recovery/rejoin,node/credentials,node/rosterfile,client/retry}/*.go", "!$test"]
+          files: ["**/internal/{platform/slab,model/prefixset,model/tree,model/wire,model/admin,member/storage,member/recovery/rejoin,node/credentials,node/rosterfile,client/retry}/*.go", "!$test"]
           deny: *module
           allow:
             - holloway.example/rootcast/internal/model/tree/valuehash
             - holloway.example/rootcast/internal/platform/event$
             - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/model/prefixset
             - holloway.example/rootcast/internal/platform/mutation
             - holloway.example/rootcast/internal/platform/prefetch
             - holloway.example/rootcast/internal/member/recovery/rejoin
@@ -102,6 +103,7 @@ linters:
             - holloway.example/rootcast/internal/platform/flow
             - holloway.example/rootcast/internal/platform/event$
             - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/model/prefixset
             - holloway.example/rootcast/internal/platform/mutation
             - holloway.example/rootcast/internal/model/fingerprint
             - holloway.example/rootcast/internal/platform/prefetch
@@ -190,6 +192,7 @@ linters:
             - holloway.example/rootcast/internal/platform/budget
             - holloway.example/rootcast/client
             - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/model/prefixset
             - holloway.example/rootcast/internal/platform/poll
             - holloway.example/rootcast/internal/platform/proctree
             - holloway.example/rootcast/internal/platform/rawio

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/prefixset"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 )
@@ -30,7 +31,7 @@ func newChangedKeys(transition *Transition, feeds *feedIndex) *changedKeys {
 	}
 	slices.Sort(c.writtenKeys)
 	c.writtenKeys = slices.Compact(c.writtenKeys)
-	var prefixes kv.PrefixSet
+	var prefixes prefixset.Set
 	for index, prefix := range transition.Prefixes {
 		prefixes.Add(prefix, index+1)
 	}

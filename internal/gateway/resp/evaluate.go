@@ -7,6 +7,7 @@ import (
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/prefixset"
 )
 
 // keyState is a key's state before or during a transaction. value is complete only if a step needs it.
@@ -24,7 +25,7 @@ type keyState struct {
 type evaluation struct {
 	states map[string]keyState
 	// deletedPrefixes overrides the states with a lower position. position counts its deletions.
-	deletedPrefixes kv.PrefixSet
+	deletedPrefixes prefixset.Set
 	position        int
 	// result is the commit's. Before the commit, it has only the token of the states.
 	result client.CommitResult

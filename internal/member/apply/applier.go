@@ -161,7 +161,7 @@ func (a *Applier) applyEntry(entry *raftpb.Entry) {
 	a.Index, a.Term = entry.GetIndex(), entry.GetTerm()
 	if !membership.IsChange(entry) {
 		a.Machine.Apply(a.Index, entry.GetData())
-		a.work.addEntry(a.Index, len(entry.GetData())+base.EntryOverheadBytes, a.Machine.GetEntryCost())
+		a.work.addEntry(a.Index, len(entry.GetData())+base.EntryOverheadBytes, a.Machine.GetEntryCost().Add(a.Machine.TakeFlushCost()))
 		return
 	}
 	if _, next, err := membership.DecodeChange(entry); err != nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/prefixset"
 )
 
 // minForkRanges is the least number of ranges below a node that pays for a task for each child.
@@ -13,7 +14,7 @@ const minForkRanges = 256
 type keyRange struct{ start, end []byte }
 
 // listRanges returns the sorted, disjoint ranges that prefixes cover.
-func listRanges(prefixes *kv.PrefixSet) (ranges []keyRange) {
+func listRanges(prefixes *prefixset.Set) (ranges []keyRange) {
 	for prefix := range prefixes.Outermost() {
 		ranges = append(ranges, keyRange{borrowBytes(prefix), kv.PrefixEnd(borrowBytes(prefix))})
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/prefixset"
 )
 
 const (
@@ -36,7 +37,7 @@ type Editor struct {
 	base   Tree
 	writes []write // not yet applied to base, oldest first
 	// deletedPrefixes is not yet applied to base. A deletion at position p cancels the first p-1 writes.
-	deletedPrefixes kv.PrefixSet
+	deletedPrefixes prefixset.Set
 	// lastWrites maps a key to the index of its last write in writes[:indexedCount].
 	// Only reads extend it, so that a batch of blind writes never pays for it.
 	lastWrites   map[string]int
@@ -48,6 +49,8 @@ type Editor struct {
 	scans        scanState
 	// bufferedBytes counts against MaxBufferedBytes, and rewrittenBytes against MaxRewrittenBytes.
 	bufferedBytes, rewrittenBytes int
+	// flushedBytes is the result of TakeFlushedBytes.
+	flushedBytes uint64
 
 	// From Seal until waitForBase, base is zero, buildBase returns it, and sealedBound bounds its Size.
 	buildBase   func() Tree
@@ -117,7 +120,7 @@ func (e *Editor) findWrite(key string) *write {
 // absentWrite stands for the deletion of a key by its prefix. It never changes.
 var absentWrite write
 
-func isCanceled(deletedPrefixes *kv.PrefixSet, key string, writeIndex int) bool {
+func isCanceled(deletedPrefixes *prefixset.Set, key string, writeIndex int) bool {
 	return deletedPrefixes.FindPosition(key) > writeIndex+1
 }
 
@@ -236,7 +239,7 @@ func (e *Editor) Seal(done func(tree Tree, replaced Replacement)) (build func() 
 	if cap(writes) > max(4*len(writes), minKeptWrites) {
 		e.spareWrites = nil
 	}
-	e.deletedPrefixes, e.lastWrites, e.indexedCount, e.added, e.replaced = kv.PrefixSet{}, nil, 0, Size{}, Replacement{}
+	e.deletedPrefixes, e.lastWrites, e.indexedCount, e.added, e.replaced = prefixset.Set{}, nil, 0, Size{}, Replacement{}
 	e.scans, e.bufferedBytes, e.rewrittenBytes = scanState{}, 0, 0
 	return e.buildBase
 }
@@ -248,12 +251,24 @@ func (e *Editor) waitForBase() {
 }
 
 func (e *Editor) flush() {
+	e.waitForBase()
+	previousBytes, previousFootprint := e.replaced.Bytes, e.base.Size().Footprint
 	e.Seal(func(_ Tree, replaced Replacement) { e.replaced = replaced })
 	e.waitForBase()
+	// A prefix deletion drops whole subtrees without work.
+	replacedBytes, deletedBytes := e.replaced.Bytes-previousBytes, previousFootprint-min(previousFootprint, e.base.Size().Footprint)
+	e.flushedBytes += replacedBytes - min(replacedBytes, deletedBytes)
+}
+
+// TakeFlushedBytes returns the size of the nodes that were rewritten since its last call, other than by the builds of Seal.
+// It depends on batching, so no replicated decision may use it.
+func (e *Editor) TakeFlushedBytes() (byteCount uint64) {
+	byteCount, e.flushedBytes = e.flushedBytes, 0
+	return byteCount
 }
 
 // applyBatch returns base with the prefix deletions and the writes applied. It may overwrite writes.
-func applyBatch(base Tree, writes []write, deletedPrefixes *kv.PrefixSet) builtTree {
+func applyBatch(base Tree, writes []write, deletedPrefixes *prefixset.Set) builtTree {
 	var ranges []keyRange
 	if !deletedPrefixes.IsEmpty() {
 		ranges, writes = listRanges(deletedPrefixes), removeCanceled(writes, deletedPrefixes)
@@ -277,7 +292,7 @@ func applyBatch(base Tree, writes []write, deletedPrefixes *kv.PrefixSet) builtT
 	return built
 }
 
-func removeCanceled(writes []write, deletedPrefixes *kv.PrefixSet) []write {
+func removeCanceled(writes []write, deletedPrefixes *prefixset.Set) []write {
 	kept := writes[:0]
 	for index, next := range writes {
 		if !isCanceled(deletedPrefixes, borrowString(next.key), index) {

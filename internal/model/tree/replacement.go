@@ -3,7 +3,7 @@ package tree
 import (
 	"runtime"
 
-	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/prefixset"
 )
 
 // Replacement describes the nodes of a tree that its successor does not share.
@@ -37,7 +37,7 @@ func (r *Replacement) addValueNode(n *node) {
 
 // VisitDeletedNodes passes visit the nodes that a deletion of prefixes would replace, except those of Replacement.Values.
 // It does not descend into a subtree that generation oldestGeneration has, so it takes time only for the nodes that were built since.
-func (t Tree) VisitDeletedNodes(prefixes *kv.PrefixSet, oldestGeneration uint64, visit func(NodeGroup)) {
+func (t Tree) VisitDeletedNodes(prefixes *prefixset.Set, oldestGeneration uint64, visit func(NodeGroup)) {
 	defer runtime.KeepAlive(t)
 	if !prefixes.IsEmpty() {
 		t.root.node.visitRanges(listRanges(prefixes), oldestGeneration, visit)

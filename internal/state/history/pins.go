@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/prefixset"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/state/replicated"
@@ -286,7 +287,7 @@ func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 	for _, nodes := range update.Replaced.Values {
 		addCharge(nodes.Birth, nodes.Bytes)
 	}
-	var prefixes kv.PrefixSet
+	var prefixes prefixset.Set
 	for index, prefix := range update.Prefixes {
 		prefixes.Add(prefix, index+1)
 	}

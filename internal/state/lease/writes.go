@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/prefixset"
 	"holloway.example/rootcast/internal/state/replicated"
 	"holloway.example/rootcast/internal/state/txn"
 )
@@ -16,7 +17,7 @@ func (t *Table) InheritLifetimes(context replicated.Context, user uint32, writes
 		return nil
 	}
 	// These hold the 1-based position of the last write that has replaced a key's lifetime.
-	keyPositions, prefixPositions := make(map[string]int, len(writes)), kv.PrefixSet{}
+	keyPositions, prefixPositions := make(map[string]int, len(writes)), prefixset.Set{}
 	for index := range writes {
 		next := &writes[index]
 		switch {

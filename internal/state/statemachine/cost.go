@@ -43,6 +43,11 @@ func (m *Machine) addCost(cost txn.Cost) {
 // GetEntryCost returns the cost of the last entry.
 func (m *Machine) GetEntryCost() txn.Cost { return m.entryCost }
 
+// TakeFlushCost returns the cost of the early builds that quotas and scans have forced since its last call. It differs between members.
+func (m *Machine) TakeFlushCost() txn.Cost {
+	return txn.Cost{CopiedBytes: int(m.keys.GetEditor().TakeFlushedBytes())}
+}
+
 // GetPendingCost returns the Cost of the next Update so far.
 func (m *Machine) GetPendingCost() txn.Cost { return m.pending.Cost }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/prefixset"
 	"holloway.example/rootcast/internal/model/tree"
 )
 
@@ -132,7 +133,7 @@ type WriteSet struct {
 	measuredCount int
 	written       map[string]keyState
 	// deletedPrefixes has the 1-based position of each prefix's last deletion.
-	deletedPrefixes kv.PrefixSet
+	deletedPrefixes prefixset.Set
 	// digits backs the values of adds.
 	digits []byte
 	ranges rangeState
@@ -166,7 +167,7 @@ func (s *WriteSet) reset(editor *tree.Editor, expectedCount int) {
 			s.written = nil
 		}
 		clear(s.written)
-		s.measuredCount, s.deletedPrefixes, s.digits = 0, kv.PrefixSet{}, s.digits[:0]
+		s.measuredCount, s.deletedPrefixes, s.digits = 0, prefixset.Set{}, s.digits[:0]
 	}
 	s.expectedCount, s.ranges = expectedCount, rangeState{freeNameWords: kv.ComputeNameWords(expectedCount)}
 }
