@@ -75,5 +75,22 @@ Release 0.9.0 and this build alternately, three times each. `rootcast-bench run 
 | `BenchmarkApply/put`, ns | 1,040, 1,068, 1,028 | 1,109, 1,131, 1,282 |
 | `BenchmarkClaims/batch=200`, ns | 7,805, 12,327, 7,868 | 8,179, 8,481, 9,395 |
 
-The executor takes about 65 ns more for a commit. The other differences are within the noise.
+The executor takes about 65 ns more for a commit. The other differences are within the noise, since other loads shared that machine.
+
+These runs alternated on 32 AMD EPYC cores without other load, at "tree: count forced builds as work, and bound a prefix lookup". Each has `--keys 200000 --warmup 1s` and its own release's generator.
+No call failed, and no answer was wrong. All ranges overlap, except that of the handoff p50 beside a job's start.
+
+| | 0.9.0 | Now |
+|---|---|---|
+| `saturate --scale local --duration 16s`, commits/s | 199,712, 220,791, 211,690 | 207,467, 231,939, 224,715 |
+| The same, million reads/s | 1.77, 2.09, 1.89 | 1.83, 2.15, 2.07 |
+| `scheduler --scale local --duration 3s`, claims/s | 36,498, 38,278, 37,190 | 36,463, 35,646, 39,138 |
+| `jobs --scale local --read-rate 0 --duration 5s`, handoff p99, ms | 6.3, 6.0, 6.0 | 6.4, 5.8, 5.6 |
+| `exchange --scale dense --exchange-mode fence --duration 6s`, s | 2.23, 2.21, 2.05 | 2.16, 2.24, 2.07 |
+| Other jobs' handoff p50, ms | 22, 19, 21 | 25, 22, 28 |
+| Other jobs' handoff p99, ms | 66, 92, 68 | 62, 65, 77 |
+
+Two earlier comparisons were discarded. One had heavy steal time, and gave 4,600 to 35,800 claims/s for 0.9.0 and 8,900 to 15,200 for the new build.
+The other recorded only the handoff p99 of `jobs`: 7.7, 5.6 and 5.8 ms for 0.9.0, and 8.8, 6.5 and 6.5 ms for the new build.
+
 A flood of costly commits now ends in retries and not in a queue. All users with full access share one backlog, so one such job's flood also makes another's commits retry, unless they are of a cheaper class.

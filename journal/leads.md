@@ -152,7 +152,10 @@ Models listed these while they tested the release's fixes. They come from readin
 
 - A member whose own checkpoint has more leases than fit in memory probably dies without the documented message.
 - Appends to inline values of 2 KiB look undercharged: on shared cores, restarts took up to 15 s, and a lease of 5 s ended (seen). A flood of copies of 1 KiB keys took 10 s to replay under 1 GiB (seen).
-- Near a full quota, each commit can force a build that its cost does not count. Refused costly commits have no queue, and all users with full access share one backlog.
+- Near a full quota, each commit can force a build, which checkpoints count and the backlog limits do not. 55,000 such commits took 30 to 50 s, against 2.8 s below the quota.
+  Beside 4,000 callers, another user waited 2.9 s, and 4.9 s on shared cores, where a lease of 5 s ended once. So did one beside commits of 99,000 prefix deletions, and one in a mixed load with kills under 1 GiB (seen).
+- A condition on an absent key of 1 KiB can hash 1,024 prefixes, and counts as 3 µs. Under 1 GiB and load, a restarted member was still unreachable after 5 to 10 s (seen twice).
+- Refused costly commits have no queue, and all users with full access share one backlog.
 - A voter whose link is slower than the log falls behind again after its checkpoint. A shortage of memory still aborts a backup.
 - A leaf returned to a relay whose port drops only full-size packets, and stalled for 22 s (seen once).
 - `recovery-deletes-last-copy-of-commit` once took 17 s under load, as if refused, and not again in 166 runs. `force-recover` at once after two lost disks was refused, because the old leader had not stepped down (seen once).
