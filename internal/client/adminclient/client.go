@@ -167,7 +167,7 @@ func (c *Client) buildRequestFrame(request admin.Request) (*admin.RequestFrame, 
 }
 
 // callMember sends request, as JSON, to target once. receive may be nil. The error
-// matches kv.ErrOutcomeUnknown if the connection failed after the request was sent.
+// matches kv.ErrOutcomeUnknown if the connection failed after a request that can have an effect was sent.
 func (c *Client) callMember(ctx context.Context, target config.Member, request admin.Request, receive dataReceiver) error {
 	frame, err := c.buildRequestFrame(request)
 	if err != nil {
@@ -179,10 +179,21 @@ func (c *Client) callMember(ctx context.Context, target config.Member, request a
 	}
 	defer stream.close()
 	stream.stallTimeout = c.replyTimeout
+	if isReadOnly(request) {
+		stream.disconnectCode = kv.CodeUnavailable
+	}
 	stream.sendFrame(encodeFrame(nil, frame))
 	if err = stream.receiveAll(receive); err == nil {
 		c.followStamp(ctx, target, stream.receiveStamp())
 		c.roster.save()
 	}
 	return err
+}
+
+func isReadOnly(request admin.Request) bool {
+	switch request.(type) {
+	case admin.StatusRequest, admin.RosterRequest, admin.ReadPolicyRequest:
+		return true
+	}
+	return false
 }
