@@ -304,7 +304,7 @@ func (f *forwardedCommit) finishCall(reply *wire.CommitReply, err error) {
 	f.done = nil
 	f.preventTakeover()
 	if err == nil {
-		t.upstream.ObserveCommit(reply.Version)
+		t.upstream.ObserveCommitReply(reply)
 	}
 	t.finishAttempt(attempt, reply, err)
 }

@@ -152,6 +152,43 @@ func TestReplyToCommitIsEvidenceBeforeItsAnnouncement(t *testing.T) {
 	other.expectReportByLeaf(t)
 }
 
+func TestReplyToCommitIsEvidenceAgainstHistoryThatReachesItsVersion(t *testing.T) {
+	for _, test := range []struct {
+		timelineID      uint64
+		isBehindAtFirst bool
+	}{{2, false}, {2, true}, {3, false}, {3, true}} {
+		w := newTestWorld(t)
+		original, other := w.startWitnessedMember("original", 1), w.startWitnessedMember("other", 1)
+		original.writeTimeline(1, 1, "old")
+		other.writeTimeline(1, 1, "old")
+		original.answersCommits, other.lacksMajority = false, test.isBehindAtFirst
+		relay := w.NewProcess(event.Peer{Role: event.RoleBroker, Name: "relay"})
+		w.startBrokerInProcess(relay, broker.Config{}, "original")
+		w.startBroker("leaf", buildLeafConfig("relay"))
+		c := w.connect("leaf")
+		id := c.sendPut()
+		w.Run(10 * time.Millisecond)
+		original.loop.Post(func() { original.finishCommit(&wire.CommitReply{Version: 2, TimelineID: 2}, nil) })
+		if err := c.receive(id, &wire.CommitReply{}); err != nil {
+			t.Fatal(err)
+		}
+		original.process.Kill(false)
+		relay.Kill(false)
+		w.startBroker("relay", broker.Config{}, "other")
+		if test.isBehindAtFirst {
+			other.writeTimeline(test.timelineID, 0, "")
+			w.Run(time.Second)
+		}
+		other.writeTimeline(test.timelineID, 1, "new")
+		other.lacksMajority = false
+		if w.Run(5 * time.Second); test.timelineID != 2 {
+			other.expectReportByLeaf(t)
+		} else if len(other.losses) > 0 {
+			t.Errorf("a member with the commit's timeline has the reports %+v, expected none", other.losses)
+		}
+	}
+}
+
 func TestSavedRosterIsEvidence(t *testing.T) {
 	w := newTestWorld(t)
 	outdated := w.startWitnessedMember("kv3", 1)

@@ -34,6 +34,7 @@ type connection struct {
 	isStandby             bool
 	sentPolicy            *kv.Policy
 	sentTimelines         *wire.Timelines
+	sentReplyTimelineID   uint64
 	evidence              *openEvidence // may be nil
 	// With namesUsers, the child has only the grants of grantUsers. A subscriber gets no announcement while awaitsUsers.
 	namesUsers, awaitsUsers bool

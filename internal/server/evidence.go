@@ -79,9 +79,10 @@ func (s *Server) hasOpenEvidence(c *connection) bool {
 func (s *Server) findLoss(evidence *wire.Evidence, version uint64) (loss HistoryLoss, isBehind bool) {
 	loss.Evidence = *evidence
 	isOfStore, roster := evidence.Head.Store == s.Store(), s.roster
+	reassignedVersion := s.Head.Timelines.FindReassignedVersion(s.Version(), evidence)
 	switch seenVersion := max(evidence.Head.Version, evidence.NewestVersion); {
-	case isOfStore && s.Head.Timelines.Contradicts(s.Version(), evidence):
-		loss.Description = fmt.Sprintf("broker %q has seen version %d, which this history has assigned again", evidence.Witness, evidence.Head.Version)
+	case isOfStore && reassignedVersion != 0:
+		loss.Description = fmt.Sprintf("broker %q has seen version %d, which this history has assigned again", evidence.Witness, reassignedVersion)
 	case isOfStore && version < seenVersion:
 		loss.Description = fmt.Sprintf("broker %q has seen version %d, and this history ends at version %d", evidence.Witness, seenVersion, version)
 		isBehind = true
@@ -159,5 +160,13 @@ func (a *announcer) sendNewTimelines(c *connection) {
 	if timelines := a.head.Timelines; c.sentTimelines != timelines && c.isSubscribed && c.revision >= wire.RevisionIntegrity {
 		c.send(0, cmp.Or(timelines, new(wire.Timelines)))
 		c.sentTimelines = timelines
+	}
+}
+
+// sendReplyTimeline precedes reply.
+func (c *connection) sendReplyTimeline(reply *wire.CommitReply) {
+	if reply.TimelineID != c.sentReplyTimelineID && c.isBroker() && c.revision >= wire.RevisionIntegrity {
+		c.sentReplyTimelineID = reply.TimelineID
+		c.send(0, &wire.ReplyTimeline{ID: reply.TimelineID})
 	}
 }

@@ -91,6 +91,9 @@ func (r *Request) reply(message wire.Message) {
 		r.receiveReply(message)
 	} else {
 		r.table.announcer.announceNewHead(r.connection)
+		if commitReply, isCommitReply := message.(*wire.CommitReply); isCommitReply {
+			r.connection.sendReplyTimeline(commitReply)
+		}
 		r.connection.send(r.id, message)
 	}
 }

@@ -300,7 +300,7 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		u.counters.ParentConnections++
 		if l.store != u.head.Store {
 			u.standbys.reset(len(u.config.Parents), errStoreChanged)
-			u.standbys.newestVersion = 0
+			u.standbys.newestVersion, u.acknowledged = 0, wire.AssignedVersion{}
 		}
 		u.callbacks.AdoptParent(welcome, l.describeHead(), l == u.faster)
 	}
@@ -325,7 +325,7 @@ func (u *Upstream) handleAnnounce(l *Link, announce *wire.Announce, hasLeaderCha
 		}
 	case u.leader:
 		// A follower's quorum age omits the time in transit, so a broker without commits has no other measure of its lag.
-		u.ObserveCommit(l.version)
+		u.observeVersion(l.version)
 		if hasLeaderChanged {
 			u.updateLinks()
 		}

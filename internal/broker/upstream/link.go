@@ -124,6 +124,8 @@ type Link struct {
 	evidence wire.Evidence
 	// timelines, which may be nil, describes the peer's last reported head.
 	timelines *wire.Timelines
+	// replyTimeline is the last that the peer has sent.
+	replyTimeline wire.ReplyTimeline
 	// isProbe is set if the link may become the parent only for a successor of the broker's store.
 	isProbe bool
 	// confirmedStore, unless zero, is a store whose majority answered a request through this peer just before the dial.
@@ -196,6 +198,9 @@ func Call[R any, Reply interface {
 func (l *Link) ParseReply(messageType wire.Type, body []byte, reply wire.Message) error {
 	if messageType != reply.Type() || l.codec.Parse(body, reply) != nil {
 		return l.describeLoss(reply.Type() == wire.TypeCommitReply, wire.ErrMalformed)
+	}
+	if commitReply, isCommitReply := reply.(*wire.CommitReply); isCommitReply {
+		commitReply.TimelineID = l.replyTimeline.ID
 	}
 	return nil
 }
@@ -289,6 +294,8 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 	case messageType == wire.TypeTimelines:
 		l.timelines = new(wire.Timelines)
 		return l.codec.Parse(body, l.timelines)
+	case messageType == wire.TypeReplyTimeline:
+		return l.codec.Parse(body, &l.replyTimeline)
 	case messageType == wire.TypePolicy:
 		var message wire.PolicyDelta
 		if err := l.codec.Parse(body, &message); err != nil {

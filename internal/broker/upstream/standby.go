@@ -65,7 +65,7 @@ type standbySet struct {
 	getParent func() *Link
 	moveTo    func(parentIndex int)
 	standbys  []standby // by parent index
-	// newestVersion is the highest that Upstream.ObserveCommit was given.
+	// newestVersion is the highest that Upstream.observeVersion was given.
 	newestVersion uint64
 	frameGuard    frameGuard
 	comparison    linkComparison

@@ -115,6 +115,8 @@ type Upstream struct {
 	// fileConfig is dialer.config before roster was applied. roster may be nil.
 	fileConfig Config
 	roster     *wire.Roster
+	// acknowledged is of the store of head.
+	acknowledged wire.AssignedVersion
 	// isFileNewer means that the cluster file's members have changed since the roster's did.
 	isFileNewer bool
 	// refusedStore is the last store whose refusal was logged.
@@ -260,8 +262,8 @@ func (u *Upstream) IsParentLinkSlowerThan(limit time.Duration) bool {
 // GetCounters returns a copy of the counters.
 func (u *Upstream) GetCounters() LinkCounters { return u.counters }
 
-// ObserveCommit takes a version that a commit has returned or the leader has reported, for which the probes of members then ask.
-func (u *Upstream) ObserveCommit(version uint64) {
+// observeVersion takes a version that a commit has returned or the leader has reported, for which the probes of members then ask.
+func (u *Upstream) observeVersion(version uint64) {
 	u.standbys.newestVersion = max(u.standbys.newestVersion, version)
 }
 

@@ -17,6 +17,7 @@ import (
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/member"
 	"holloway.example/rootcast/internal/member/frontend"
+	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/node"
 	"holloway.example/rootcast/internal/node/config"
 	"holloway.example/rootcast/internal/platform/event"
@@ -86,7 +87,7 @@ func (n *Node) Applied(update *statemachine.Update) {
 }
 
 // ReportResults implements member.ResultObserver.
-func (n *Node) ReportResults(commits []statemachine.CommitEvent) {
+func (n *Node) ReportResults(commits []statemachine.CommitEvent, _ *wire.Timelines) {
 	n.world.AddWorkTime(time.Duration(len(commits)) * commitTime)
 }
 

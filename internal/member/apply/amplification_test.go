@@ -160,7 +160,7 @@ type loadObserver struct {
 
 func (o *loadObserver) ReleaseTree(empty *statemachine.Update) { o.servedTree = empty.Tree }
 
-func (o *loadObserver) ReportResults(commits []statemachine.CommitEvent) {
+func (o *loadObserver) ReportResults(commits []statemachine.CommitEvent, _ *wire.Timelines) {
 	for _, commit := range commits {
 		if commit.Reply.Result == kv.CodeOK {
 			o.appliedCount++

@@ -17,6 +17,7 @@ import (
 	"holloway.example/rootcast/internal/member/storage"
 	"holloway.example/rootcast/internal/member/treefiles"
 	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/state/history"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
@@ -31,8 +32,8 @@ type Observer interface {
 // A reply can therefore name a version that this member does not serve yet. A read
 // with that version waits for it, as it does on any other member that is behind.
 type ResultObserver interface {
-	// ReportResults receives Commits of later Updates, in order. It may run concurrently with Applied.
-	ReportResults(commits []statemachine.CommitEvent)
+	// ReportResults receives Commits of later Updates, in order. It may run concurrently with Applied. timelines describes their versions.
+	ReportResults(commits []statemachine.CommitEvent, timelines *wire.Timelines)
 }
 
 // TreeHolder is what an Observer also implements if it retains the tree of its last update.
@@ -201,7 +202,7 @@ func (a *Applier) reportResults() {
 	a.reportedCount += len(commits)
 	for _, observer := range a.observers {
 		if receiver, isReceiver := observer.(ResultObserver); isReceiver {
-			receiver.ReportResults(commits)
+			receiver.ReportResults(commits, a.Machine.GetTimelines())
 		}
 	}
 }

@@ -37,6 +37,8 @@ type Frontend struct {
 	updates updateQueue
 	// itemData backs the items of the last LookupKeys.
 	itemData []byte
+	// commitReply is valid only during the callback that receives it.
+	commitReply wire.CommitReply
 
 	inspections  inspectionQueue
 	replays      replayQueue

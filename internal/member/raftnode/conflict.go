@@ -31,7 +31,7 @@ func (n *Node) detectOtherHistory(message *raftpb.Message) bool {
 		return false
 	}
 	seen := wire.Evidence{Head: kv.Token{Version: own.Version}, TimelineID: own.Timelines.FindID(own.Version)}
-	if offered.Version >= own.Version && !offered.Timelines.Contradicts(offered.Version, &seen) {
+	if offered.Version >= own.Version && offered.Timelines.FindReassignedVersion(offered.Version, &seen) == 0 {
 		return false
 	}
 	n.Counters.DigestMismatches.Add(1)

@@ -155,6 +155,8 @@ type CommitReply struct {
 	FailedCondition uint32
 	// Results is empty unless Result is CodeOK.
 	Results kv.PackedResults
+	// TimelineID, unless zero, is that of the timeline that assigned Version. It travels in a ReplyTimeline.
+	TimelineID uint64
 }
 
 // Type implements Message.

@@ -59,11 +59,28 @@ func (m *Timelines) FindID(version uint64) uint64 {
 	return 0
 }
 
-// Contradicts reports whether the history of m, which has reached headVersion, is known to have another state at the version of seen.
-func (m *Timelines) Contradicts(headVersion uint64, seen *Evidence) bool {
-	id := m.FindID(seen.Head.Version)
-	return headVersion >= seen.Head.Version && id != 0 && seen.TimelineID != 0 && id != seen.TimelineID
+// FindReassignedVersion returns a version of seen at which the history of m, which has reached headVersion, is known to have another state, or 0.
+func (m *Timelines) FindReassignedVersion(headVersion uint64, seen *Evidence) uint64 {
+	for _, assigned := range []AssignedVersion{{seen.Head.Version, seen.TimelineID}, seen.Acknowledged} {
+		if id := m.FindID(assigned.Version); headVersion >= assigned.Version && id != 0 && assigned.TimelineID != 0 && id != assigned.TimelineID {
+			return assigned.Version
+		}
+	}
+	return 0
 }
+
+// AssignedVersion is a version with the ID of the timeline that assigned it.
+type AssignedVersion struct{ Version, TimelineID uint64 }
+
+// ReplyTimeline gives the CommitReply.TimelineID of the replies that follow it on a connection, which starts with 0.
+// A broker of RevisionIntegrity receives it with ID 0. Timelines cannot serve for this, since a reply precedes the head that has its version.
+type ReplyTimeline struct{ ID uint64 }
+
+// Type implements Message.
+func (*ReplyTimeline) Type() Type { return TypeReplyTimeline }
+
+// Code implements Layout.
+func (m *ReplyTimeline) Code(c *Codec) { c.Uint64(&m.ID) }
 
 // Evidence is what a broker knows to be committed. It has all of that from its parents, and none from a client.
 //
@@ -77,6 +94,8 @@ type Evidence struct {
 	TimelineID uint64
 	// NewestVersion is the highest version of Head.Store that the broker has heard of, as in the reply to a commit.
 	NewestVersion uint64
+	// Acknowledged is the highest version of Head.Store in a CommitReply that had a timeline.
+	Acknowledged AssignedVersion
 	// RosterStore and RosterVersion identify the broker's Roster, which outlives a restart.
 	RosterStore   kv.StoreID
 	RosterVersion uint64
@@ -94,6 +113,8 @@ func (m *Evidence) Code(c *Codec) {
 	c.Uint64(&m.Head.Version)
 	c.Uint64(&m.TimelineID)
 	c.Uint64(&m.NewestVersion)
+	c.Uint64(&m.Acknowledged.Version)
+	c.Uint64(&m.Acknowledged.TimelineID)
 	Uint(c, &m.RosterStore)
 	c.Uint64(&m.RosterVersion)
 	c.Uint64(&m.MinGeneration)

@@ -31,8 +31,8 @@ func TestOnlyAnotherTimelineOfAReachedVersionContradicts(t *testing.T) {
 		"a version before the list":       {version: 10, timelineID: 3},
 		"a broker that knows no timeline": {version: 25},
 	} {
-		if actual := timelines.Contradicts(30, &Evidence{Head: kv.Token{Version: test.version}, TimelineID: test.timelineID}); actual != test.expected {
-			t.Errorf("%s: Contradicts = %t, expected %t", name, actual, test.expected)
+		if actual := timelines.FindReassignedVersion(30, &Evidence{Head: kv.Token{Version: test.version}, TimelineID: test.timelineID}); (actual != 0) != test.expected {
+			t.Errorf("%s: FindReassignedVersion = %d, expected a version: %t", name, actual, test.expected)
 		}
 	}
 }

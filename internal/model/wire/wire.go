@@ -83,6 +83,7 @@ const (
 	TypeRoster Type = iota + 60
 	TypeTimelines
 	TypeEvidence
+	TypeReplyTimeline
 )
 
 // Message is the content of a frame.

@@ -28,6 +28,9 @@ func (m *Machine) startTimeline(batch []byte) []byte {
 	return rest
 }
 
+// GetTimelines returns the timelines of all executed entries.
+func (m *Machine) GetTimelines() *wire.Timelines { return m.timelines }
+
 // appendTimelineDigest appends only the newest timeline, which stands for the earlier ones.
 func (s *Snapshot) appendTimelineDigest(encoded []byte) []byte {
 	if s.Timelines == nil || len(s.Timelines.List) == 0 {
