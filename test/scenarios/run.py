@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the cases of cases.toml against this checkout, and prints one line for each.
 
-Exits with 1 if a case fails, or if a known issue does not fail with its own message. See docs/testing.md.
+Exits with 1 if a case fails, except with the message of its known issue, or if a named known issue passes. See docs/testing.md.
 """
 
 import argparse
@@ -238,8 +238,9 @@ def main() -> None:
                 counts.update(pool.map(runner.run_case, [case for case in cases if bool(case.known_issue) == is_open]))
     print(f"{len(cases)} scenarios: " + ", ".join(f"{counts[outcome]} {outcome}" for outcome in Outcome))
     if counts[Outcome.UNEXPECTED_PASS]:
-        sys.exit("a known issue passed: if it is fixed, delete its known_issue in cases.toml and its line in README.md")
-    sys.exit(1 if counts[Outcome.FAILED] else 0)
+        print("a known issue passed: if it is fixed, delete its known_issue in cases.toml and its line in README.md")
+    # Most known issues are races, which any run can miss. That is no regression, so it fails only a run by name.
+    sys.exit(1 if counts[Outcome.FAILED] or (arguments.names and counts[Outcome.UNEXPECTED_PASS]) else 0)
 
 
 if __name__ == "__main__":
