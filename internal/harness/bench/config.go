@@ -130,7 +130,7 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.TimeVar(&c.startTime, "start-time", time.Time{}, []string{time.RFC3339},
 		"RFC 3339 time at which the warm-up starts (default: when all generators are ready)")
 	flags.StringVar(&c.outputPath, "output", "", "write a result file for the merge command")
-	flags.StringVar(&c.summaryPath, "output-summary", "", "write a small result file, with which merge cannot check reads against other generators' writes")
+	flags.StringVar(&c.summaryPath, "output-summary", "", "write a small result file, with which merge checks only a sample of the shared keys against other generators' writes")
 	flags.StringSliceVar(&c.metricsEndpoints, "metrics-endpoints", nil, "HOST:PORT of each node whose metrics this generator adds to the timeline (default: the members and relays that it starts)")
 	flags.DurationVar(&c.metricsInterval, "metrics-interval", time.Second, "time between scrapes of a node's metrics; 10s at full and exascale")
 }

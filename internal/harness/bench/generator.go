@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -171,11 +172,7 @@ func runBenchmark(ctx context.Context, settings *config, open target.Opener, pro
 
 	g.collectPhases()
 	for flag, output := range outputs {
-		var spans *ledger.Ledger
-		if flag == "--output" {
-			spans = g.ledger
-		}
-		if err := errors.Join(report.Write(output, &g.result, spans), output.Close()); err != nil {
+		if err := errors.Join(report.Write(output, &g.result, g.ledger, flag == "--output-summary"), output.Close()); err != nil {
 			return nil, fmt.Errorf("%s: %w", flag, err)
 		}
 	}
@@ -263,20 +260,32 @@ func (g *generator) recordViolation(err error) {
 	}
 }
 
+// recordFailure records a failed call that has no request.
 func (g *generator) recordFailure(scheduledPhase *phase, scheduled time.Time, metric report.Metric, err error) {
+	g.recordSessionFailure(scheduledPhase, scheduled, metric, nil, report.StageCalled, err)
+}
+
+// recordSessionFailure records a failed call of caller, which may be nil.
+func (g *generator) recordSessionFailure(scheduledPhase *phase, scheduled time.Time, metric report.Metric, caller *session, stage report.Stage, err error) {
 	second := g.findSecond(scheduled)
 	shard := scheduledPhase.lockShard(rand.Uint32())
 	shard.traffic.FailedCount++
 	if errors.Is(err, errBacklog) {
 		shard.traffic.UnsentCount++
+		stage = report.StageUnsent
 	}
 	shard.timeline.GetSecond(second).FailedCount++
 	shard.recordInfiniteLatency(second, metric)
 	shard.mutex.Unlock()
 
+	broker := strconv.Itoa(g.config.generatorIndex)
+	if caller != nil {
+		broker += "/" + strconv.Itoa(caller.endpointIndex)
+	}
+	failure := report.NewFailure(metric, stage, broker, scheduled, err)
 	g.findingsMutex.Lock()
 	defer g.findingsMutex.Unlock()
-	g.result.Failures.Record(err)
+	g.result.Failures.Record(failure)
 }
 
 // sleep waits for duration, or until ctx ends.

@@ -113,7 +113,7 @@ func listRanks(size int) []int {
 func (g *generator) describeFailure(action string) error {
 	g.findingsMutex.Lock()
 	defer g.findingsMutex.Unlock()
-	return fmt.Errorf("%s: requests failed: %q", action, g.result.Failures.Examples)
+	return fmt.Errorf("%s: requests failed: %q", action, g.result.Failures.ListExamples())
 }
 
 // assignJobs partitions sessions into jobs whose sizes have a Pareto distribution

@@ -47,10 +47,11 @@ type RankSetup struct {
 
 // RankResult is the reply of RankServer.Finish.
 type RankResult struct {
-	Traffic              report.Traffic
-	Violations, Failures report.Findings
-	Spans                []ledger.Span
-	UnknownWrites        []keyspace.WriteID
+	Traffic       report.Traffic
+	Violations    report.Findings
+	Failures      report.Failures
+	Spans         []ledger.Span
+	UnknownWrites []keyspace.WriteID
 }
 
 // RankServer runs the callers that a large job has on some endpoints. Its exported

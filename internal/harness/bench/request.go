@@ -25,6 +25,8 @@ type request struct {
 	// phase is the phase in which the request was scheduled.
 	phase     *phase
 	scheduled time.Time
+	// lateness is the time from scheduled to the actual start, or 0 before recordLateness.
+	lateness time.Duration
 	// callStart is when the next call is due: the scheduled time, and then the end of the previous call.
 	callStart time.Time
 	random    *rand.Rand
@@ -82,13 +84,15 @@ func (r *request) initialize(g *generator, shardHint uint32) {
 
 func (r *request) reset(ctx context.Context, scheduled time.Time, seed uint64) {
 	r.ctx, r.phase, r.scheduled, r.callStart, r.keys = ctx, r.generator.findPhase(scheduled), scheduled, scheduled, r.keys[:0]
+	r.lateness, r.call.session = 0, nil
 	r.source.Seed(seed, keyspace.Mix(seed))
 }
 
 func (r *request) release() { r.generator.requests.Put(r) }
 
 func (r *request) recordLateness(metric report.Metric) {
-	r.recordLatency(metric, time.Since(r.scheduled))
+	r.lateness = time.Since(r.scheduled)
+	r.recordLatency(metric, r.lateness)
 }
 
 func (r *request) recordLatency(metric report.Metric, latency time.Duration) {
@@ -128,7 +132,11 @@ func (r *request) finishCall(metric report.Metric, answerCount int, err error) b
 	if err != nil {
 		// The end of its phase cancels the calls of a heavy user.
 		if !r.phase.isHeavyUser || !errors.Is(r.ctx.Err(), context.Canceled) {
-			r.generator.recordFailure(r.phase, r.scheduled, metric, err)
+			stage := report.StageCalled
+			if r.lateness > r.generator.config.timeout/2 {
+				stage = report.StageLate
+			}
+			r.generator.recordSessionFailure(r.phase, r.scheduled, metric, r.call.session, stage, err)
 		}
 		return false
 	}

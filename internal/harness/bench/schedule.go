@@ -191,7 +191,7 @@ func (r *request) runBurst(count int, run func(child *request, index int) bool) 
 			for index := first; index < min(first+burstChunkSize, count); index++ {
 				group.Go(func() {
 					child := r.generator.newRequest(r.ctx, r.callStart, seed+uint64(index))
-					child.phase = r.phase
+					child.phase, child.lateness = r.phase, r.lateness
 					if !run(child, index) {
 						hasFailed.Store(true)
 					}

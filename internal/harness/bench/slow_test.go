@@ -84,7 +84,7 @@ func TestNoisySummariesMerge(t *testing.T) {
 			t.Errorf("the heavy user of phase %s has %+v", phase.Name, heavy)
 		}
 	}
-	if !slices.Contains(merged.Notes, report.NotCrossCheckedNote) || merged.Timeline[0].WorstGenerator == nil {
+	if !slices.Contains(merged.Notes, report.SampledNote) || merged.Timeline[0].WorstGenerator == nil {
 		t.Errorf("expected the note of a merge without ledgers, and a worst generator, in:\n%s", &merged)
 	}
 }

@@ -19,18 +19,28 @@ import (
 
 // A result file is a gzipped gob stream: fileFormat, a fileHeader, then batches of spans, of which only the last is empty.
 const (
-	fileFormat     = "rootcast-bench result 3"
+	fileFormat     = "rootcast-bench result 4"
 	spansPerRecord = 1 << 16
+	// summarySamplePeriod is the inverse of the share of keys that isInSummary selects by their hash.
+	summarySamplePeriod = 32
 )
 
 type fileHeader struct {
 	Report        *Report
 	UnknownWrites []keyspace.WriteID
-	OmitsSpans    bool
+	IsSummary     bool
 }
 
-// NotCrossCheckedNote is the note of a merge of files of which any has no spans.
-const NotCrossCheckedNote = "not cross-checked: a result file has no ledger, so reads were not checked against the writes of all generators"
+// Notes of a merge that lacks a generator's file, and of one that has a summary file.
+const (
+	NotCrossCheckedNote = "not cross-checked: a result file is omitted, so reads were not checked against the writes of all generators"
+	SampledNote         = "partly cross-checked: versions were compared between generators for all hot keys, and for 1 in 32 of the other shared keys"
+)
+
+// isInSummary reports whether a summary file has the spans of key. All generators select the same keys, so Merge has the whole history of each.
+func isInSummary(key keyspace.Key) bool {
+	return key.Kind() == keyspace.KindHot || key.Kind() != keyspace.KindJob && keyspace.Mix(uint64(key))%summarySamplePeriod == 0
+}
 
 type encodedLatency struct {
 	Histogram   *hdrhistogram.Snapshot
@@ -60,20 +70,25 @@ func (l *Latency) GobDecode(data []byte) error {
 	return nil
 }
 
-// Write writes the content of a result file: a generator's report, and the spans that Merge checks, which may be nil.
-func Write(output io.Writer, report *Report, spans *ledger.Ledger) error {
-	omitsSpans := spans == nil
-	if omitsSpans {
-		spans = ledger.New(0)
+// Write writes the content of a result file: a generator's report, and the spans that Merge checks.
+// A summary has only the spans that isInSummary selects, and the violations of the keys that no other generator writes.
+func Write(output io.Writer, report *Report, spans *ledger.Ledger, isSummary bool) error {
+	if isSummary {
+		report = new(*report)
+		report.Violations.Examples = slices.Clone(report.Violations.Examples)
+		report.verifySelectedSpans(spans, func(key keyspace.Key) bool { return key.Kind() == keyspace.KindJob })
 	}
 	writer := gzip.NewWriter(output)
 	encoder := gob.NewEncoder(writer)
-	err := errors.Join(encoder.Encode(fileFormat), encoder.Encode(fileHeader{report, spans.UnknownWrites(), omitsSpans}))
+	err := errors.Join(encoder.Encode(fileFormat), encoder.Encode(fileHeader{report, spans.UnknownWrites(), isSummary}))
 	if err != nil {
 		return err
 	}
 	batch := make([]ledger.Span, 0, spansPerRecord)
 	for span := range spans.Spans() {
+		if isSummary && !isInSummary(span.Key) {
+			continue
+		}
 		batch = append(batch, span)
 		if len(batch) == spansPerRecord {
 			if err := encoder.Encode(batch); err != nil {
@@ -94,7 +109,7 @@ type merger struct {
 	spans  *ledger.Ledger
 	// paths maps a generator's index to its file.
 	paths      map[int]string
-	omitsSpans bool
+	hasSummary bool
 }
 
 // Merge combines the result files of all generators of one run, and checks each
@@ -109,6 +124,7 @@ func Merge(paths []string, omittedIndexes ...int) (*Report, error) {
 			return nil, fmt.Errorf("result file %q: %w", path, err)
 		}
 	}
+	hasOmission := false
 	for index := range m.report.Parameters.GeneratorCount {
 		if m.paths[index] != "" {
 			continue
@@ -116,12 +132,16 @@ func Merge(paths []string, omittedIndexes ...int) (*Report, error) {
 		if !slices.Contains(omittedIndexes, index) {
 			return nil, fmt.Errorf("the result file of generator %d of %d is missing", index, m.report.Parameters.GeneratorCount)
 		}
-		m.omitsSpans = true
+		hasOmission = true
 		m.report.Notes = append(m.report.Notes, fmt.Sprintf("generator %d is omitted", index))
 	}
-	if m.omitsSpans {
+	switch {
+	case hasOmission:
 		m.report.Notes = append(m.report.Notes, NotCrossCheckedNote)
-	} else {
+	case m.hasSummary:
+		m.report.Notes = append(m.report.Notes, SampledNote)
+		m.report.verifySelectedSpans(m.spans, isInSummary)
+	default:
 		m.report.VerifySpans(m.spans)
 	}
 	return m.report, nil
@@ -130,7 +150,14 @@ func Merge(paths []string, omittedIndexes ...int) (*Report, error) {
 // VerifySpans records a violation for each span that no write accounts for.
 // The ledger must hold the writes of all generators.
 func (r *Report) VerifySpans(spans *ledger.Ledger) {
+	r.verifySelectedSpans(spans, func(keyspace.Key) bool { return true })
+}
+
+func (r *Report) verifySelectedSpans(spans *ledger.Ledger, isSelected func(keyspace.Key) bool) {
 	for span := range spans.Spans() {
+		if !isSelected(span.Key) {
+			continue
+		}
 		if err := spans.Verify(span); err != nil {
 			r.Violations.Record(err)
 		}
@@ -159,7 +186,7 @@ func (m *merger) addFile(path string) error {
 	if err := m.addReport(header.Report, path); err != nil {
 		return err
 	}
-	m.omitsSpans = m.omitsSpans || header.OmitsSpans
+	m.hasSummary = m.hasSummary || header.IsSummary
 	for _, write := range header.UnknownWrites {
 		m.spans.AddUnknownWrite(write)
 	}

@@ -96,7 +96,7 @@ type Report struct {
 	// BrokerExchanges has the part of each broker's ranks in every exchange.
 	BrokerExchanges []BrokerExchange
 	Violations      Findings
-	Failures        Findings
+	Failures        Failures
 	// Notes lists the ways in which the run departs from its definition.
 	Notes []string
 	// Timelines is keyed by the generator's index.

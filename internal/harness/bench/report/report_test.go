@@ -3,6 +3,8 @@ package report
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"holloway.example/rootcast/internal/harness/bench/keyspace"
 	"holloway.example/rootcast/internal/harness/bench/ledger"
 )
 
@@ -49,6 +52,11 @@ func TestFailuresAreInfiniteInValidJSON(t *testing.T) {
 
 func writeResultFile(t *testing.T, result *Report, spans ...ledger.Span) string {
 	t.Helper()
+	return writeResultOrSummary(t, result, false, spans...)
+}
+
+func writeResultOrSummary(t *testing.T, result *Report, isSummary bool, spans ...ledger.Span) string {
+	t.Helper()
 	history := ledger.New(result.InitialVersion)
 	for _, span := range spans {
 		if err := history.Add(span); err != nil {
@@ -56,7 +64,7 @@ func writeResultFile(t *testing.T, result *Report, spans ...ledger.Span) string 
 		}
 	}
 	var content bytes.Buffer
-	if err := Write(&content, result, history); err != nil {
+	if err := Write(&content, result, history, isSummary); err != nil {
 		t.Fatal(err)
 	}
 	return writeFile(t, content.Bytes())
@@ -127,5 +135,54 @@ func TestMergeWithoutAnOmittedGeneratorIsNotCrossChecked(t *testing.T) {
 	notes := strings.Join(merged.Notes, "; ")
 	if summary := merged.Summarize(); summary.ViolationCount != 0 || notes != "generator 1 is omitted; "+NotCrossCheckedNote {
 		t.Errorf("violations are %q and notes %q, expected none and the omission", summary.ViolationExamples, notes)
+	}
+}
+
+func TestMergeOfSummariesChecksSharedAndPrivateKeys(t *testing.T) {
+	sharedKeys := []keyspace.Key{keyspace.NewKey(keyspace.KindHot, 0)}
+	for rank := range 10 * summarySamplePeriod {
+		sharedKeys = append(sharedKeys, keyspace.NewJob(keyspace.KindExchange, 0, 0).Key(rank, keyspace.SlotAddress))
+	}
+	reads := []ledger.Span{{Key: keyspace.NewJob(keyspace.KindJob, 1, 1).Key(0, 0), Write: 9, From: 3, To: 3}}
+	var writes []ledger.Span
+	expectedCount := int64(1)
+	for _, key := range sharedKeys {
+		writes = append(writes, ledger.Span{Key: key, Write: 1, From: 3, To: 3, IsAcknowledged: true})
+		reads = append(reads, ledger.Span{Key: key, Write: 1, From: 2, To: 4})
+		if isInSummary(key) {
+			expectedCount++
+		}
+	}
+	merged, err := Merge([]string{
+		writeResultOrSummary(t, newReport(0, 1, time.Millisecond), true, writes...),
+		writeResultOrSummary(t, newReport(1, 1, time.Millisecond), true, reads...),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if expectedCount < 5 || merged.Violations.Count != expectedCount {
+		t.Errorf("the violations are %+v, expected %d and at least 5", merged.Violations, expectedCount)
+	}
+}
+
+func TestMergeGroupsFailuresByCallStageAndError(t *testing.T) {
+	var paths []string
+	for index := range 2 {
+		result := newReport(index, 1, time.Millisecond)
+		for version := range 3 {
+			err := fmt.Errorf("key %q lacks version %d after %s", strings.Repeat("k", version), version, time.Duration(version)*700*time.Millisecond)
+			result.Failures.Record(NewFailure(MetricRead, StageCalled, fmt.Sprint(index, "/7"), time.Now(), err))
+		}
+		result.Failures.Record(NewFailure(MetricCommit, StageLate, "0/1", time.Now(), errors.New("overloaded")))
+		paths = append(paths, writeResultFile(t, result))
+	}
+	merged, err := Merge(paths)
+	if err != nil {
+		t.Fatal(err)
+	}
+	groups := merged.Summarize().Failures
+	if len(groups) != 2 || groups[0].FailureKey != (FailureKey{"read", StageCalled, "key * lacks version * after *"}) ||
+		groups[0].Count != 6 || groups[0].CountsByBroker["1/7"] != 3 || groups[1].CountsByBroker["0/1"] != 2 {
+		t.Errorf("the groups are %v, expected 6 reads on two brokers and 2 commits on one", groups)
 	}
 }

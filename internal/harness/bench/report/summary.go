@@ -92,6 +92,8 @@ type SlowedSessions struct {
 type Summary struct {
 	// Timeline is first, so that the end of the JSON has the figures of the whole run.
 	Timeline []Interval `json:"timeline,omitempty"`
+	// Failures has every failed call, the largest group first.
+	Failures []*FailureGroup `json:"failures,omitempty"`
 	// BrokerExchanges is set only on request.
 	BrokerExchanges []BrokerExchange `json:"broker_exchanges,omitempty"`
 	// ExchangeSteps has a map from the name of a step for each exchange.
@@ -141,7 +143,8 @@ func (r *Report) Summarize() *Summary {
 		LoadSeconds:       round(r.LoadDuration.Seconds()),
 		Notes:             r.Notes,
 		ViolationExamples: r.Violations.Examples,
-		FailureExamples:   r.Failures.Examples,
+		FailureExamples:   r.Failures.ListExamples(),
+		Failures:          r.Failures.ListGroups(),
 	}
 	for _, phase := range r.Phases {
 		all.add(phase)

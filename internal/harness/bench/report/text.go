@@ -69,8 +69,8 @@ func (s *Summary) String() string {
 	for _, note := range s.Notes {
 		addLine("NOTE", "%s", note)
 	}
-	for _, example := range s.FailureExamples {
-		addLine("failure", "%s", example)
+	for _, group := range s.Failures[:min(len(s.Failures), maxPrintedCount)] {
+		addLine("failure", "%s", group)
 	}
 	for _, example := range s.ViolationExamples {
 		addLine("VIOLATION", "%s", example)
