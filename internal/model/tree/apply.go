@@ -18,37 +18,83 @@ type write struct {
 type replacement struct {
 	index  int
 	writes []write // the writes that produce tree, if any do
-	tree   subtree
+	// tree is the old child until its writes are applied.
+	tree subtree
+	// childCount is the number of the old child's own replacements, in builder.visits.
+	childCount int
 }
 
 func (n *node) getChild(index int) subtree {
 	return subtree{node: n.links()[index], hash: *n.encoding().childHash(index), shape: n.shapes()[index]}
 }
 
-// prefetchChild prefetches about the whole of a child that is to be rewritten, without reading it.
-func (n *node) prefetchChild(index int) {
+// prefetchDistance is the number of nodes by which prefetching precedes their use.
+const prefetchDistance = 3
+
+// prefetchNode prefetches about the whole of n, without reading it.
+func prefetchNode(n *node, nodeShape shape) {
 	const typicalBytesPerChild = hashBytes + shapeBytes + 16
-	if child, childShape := n.links()[index], n.shapes()[index]; childShape.level == 0 {
-		prefetch.Range(child, 0, int(childShape.weight))
+	if weight := int(nodeShape.weight); nodeShape.level == 0 {
+		prefetch.Range(n, -metadataBytes, metadataBytes+weight)
 	} else {
-		prefetch.Range(child, -int(childShape.weight)*pointerBytes, int(childShape.weight)*(pointerBytes+typicalBytesPerChild))
+		prefetch.Range(n, -metadataBytes-weight*pointerBytes, 2*metadataBytes+weight*(pointerBytes+typicalBytesPerChild))
 	}
 }
 
-// applyWrites returns tree with the writes applied. They are sorted and have
-// distinct keys. Those of one leaf are divided among goroutines in runs of about taskWrites.
-func (b *builder) applyWrites(tree subtree, writes []write, taskWrites int) subtree {
-	if tree.shape.level == 0 {
-		b.retire(tree.node)
-		if result, isApplicable := b.spliceEntries(tree, writes); isApplicable {
-			return result
-		}
-		return b.applyToLeaf(tree.node, writes, max(taskWrites, minLeafTaskWrites))
+// applyWrites applies the writes of each of roots to its tree, and hashes the results. The writes are sorted
+// and have distinct keys. Those of one leaf are divided among goroutines in runs of about leafTaskWrites.
+//
+// It descends breadth-first, so that the cache misses of a level overlap, and then rebuilds the nodes in reverse order.
+func (b *builder) applyWrites(roots []*replacement, leafTaskWrites int) {
+	visits := b.visits[:0]
+	for _, root := range roots {
+		visits = append(visits, *root)
 	}
-	var buffer [4]replacement
-	replacements := partitionWrites(buffer[:0], tree.node, writes)
-	b.applyToChildren(tree.node, replacements, taskWrites)
-	return b.replaceChildren(tree, replacements)
+	for start := 0; start < len(visits); {
+		start, visits = len(visits), b.descendLevel(visits, start)
+	}
+	childrenEnd := len(visits)
+	for index := len(visits) - 1; index >= 0; index-- {
+		if ahead := index - prefetchDistance; ahead >= 0 && visits[ahead].childCount == 0 {
+			prefetchNode(visits[ahead].tree.node, visits[ahead].tree.shape)
+		}
+		if next := &visits[index]; next.childCount == 0 {
+			next.tree = b.applyToLeaf(next.tree, next.writes, leafTaskWrites)
+		} else {
+			next.tree = b.replaceChildren(next.tree, visits[childrenEnd-next.childCount:childrenEnd])
+			childrenEnd -= next.childCount
+		}
+	}
+	for index, root := range roots {
+		root.tree = visits[index].tree
+		b.listUnhashed(&root.tree)
+	}
+	b.hashListedNodes()
+	clear(visits)
+	if cap(visits) <= maxPooledNodes {
+		b.visits = visits
+	}
+}
+
+// descendLevel appends the children of visits[start:] that have writes.
+func (b *builder) descendLevel(visits []replacement, start int) []replacement {
+	end := len(visits)
+	b.addresses = b.addresses[:0]
+	for index := start; index < end; index++ {
+		b.addresses = append(b.addresses, prefetch.Locate(visits[index].tree.node, 0))
+	}
+	prefetch.Each(b.addresses, 1)
+	for index := start - prefetchDistance; index < end; index++ {
+		if ahead := index + prefetchDistance; ahead < end && visits[ahead].tree.shape.level > 0 {
+			prefetchNode(visits[ahead].tree.node, visits[ahead].tree.shape)
+		}
+		if index >= start && visits[index].tree.shape.level > 0 {
+			previousCount := len(visits)
+			visits = partitionWrites(visits, visits[index].tree.node, visits[index].writes)
+			visits[index].childCount = len(visits) - previousCount
+		}
+	}
+	return visits
 }
 
 // partitionWrites appends a replacement for each child of parent that has writes.
@@ -61,7 +107,7 @@ func partitionWrites(replacements []replacement, parent *node, writes []write) [
 			prefix, suffix := inner.prefix(), inner.suffix(index+1)
 			count = sort.Search(count, func(i int) bool { return compareSplitKey(prefix, suffix, writes[i].key) <= 0 })
 		}
-		replacements = append(replacements, replacement{index: index, writes: writes[:count]})
+		replacements = append(replacements, replacement{index: index, writes: writes[:count], tree: parent.getChild(index)})
 		writes = writes[count:]
 	}
 	return replacements
@@ -75,19 +121,12 @@ func compareSplitKey(prefix, suffix, key []byte) int {
 	return bytes.Compare(suffix, key[len(prefix):])
 }
 
-func (b *builder) applyToChildren(parent *node, replacements []replacement, taskWrites int) {
-	parent.prefetchChild(replacements[0].index)
-	for index := range replacements {
-		if index+1 < len(replacements) {
-			parent.prefetchChild(replacements[index+1].index)
-		}
-		next := &replacements[index]
-		next.tree = b.applyWrites(parent.getChild(next.index), next.writes, taskWrites)
+func (b *builder) applyToLeaf(tree subtree, writes []write, taskWrites int) subtree {
+	b.retire(tree.node)
+	if result, isApplicable := b.spliceEntries(tree, writes); isApplicable {
+		return result
 	}
-}
-
-func (b *builder) applyToLeaf(leaf *node, writes []write, taskWrites int) subtree {
-	taskCount := len(writes) / taskWrites
+	leaf, taskCount := tree.node, len(writes)/taskWrites
 	if taskCount < 2 {
 		return b.mergeWrites(leaf, 0, leaf.count(), writes)
 	}
@@ -101,7 +140,7 @@ func (b *builder) applyToLeaf(leaf *node, writes []write, taskWrites int) subtre
 		if last < len(writes) {
 			end, _ = leaf.encoding().search(writes[last].key)
 		}
-		parts[index] = worker.mergeWrites(leaf, start, end, writes[first:last])
+		parts[index] = worker.completeHashes(worker.mergeWrites(leaf, start, end, writes[first:last]))
 	})
 	return b.concatenate(parts)
 }
@@ -220,7 +259,6 @@ func (b *builder) patchChildren(parent *node, replacements []replacement, shapes
 	copy(inner.shapes(), shapes)
 	for position := range replacements {
 		index, child := replacements[position].index, &replacements[position].tree
-		child.completeHash()
 		inner.links()[index], *inner.encoding().childHash(index) = child.node, child.hash
 	}
 	return inner

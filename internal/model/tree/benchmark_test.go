@@ -195,8 +195,34 @@ func BenchmarkJobStart(b *testing.B) {
 			if editor.Put(key, value, uint64(index+1)); index%batchKeyCount == 0 {
 				editor.Finish()
 			}
+			if index%(32*batchKeyCount) == 0 {
+				Reclaim()
+			}
 		}
 		editor.Finish()
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*rankCount), "ns/key")
+}
+
+// BenchmarkOverwrite replaces the values of uniformly random keys. It reuses the memory of replaced nodes, as a member does after its warm-up.
+func BenchmarkOverwrite(b *testing.B) {
+	for _, batchSize := range []int{3, 30, 100, 500, 4000} {
+		b.Run(fmt.Sprintf("keys=%d", batchSize), func(b *testing.B) {
+			editor, random := loadTree(*benchmarkKeyCount).Edit(), rand.New(rand.NewPCG(7, 7))
+			var key []byte
+			var unreclaimedBytes uint64
+			for version := uint64(1 << 26); b.Loop(); version++ {
+				for range batchSize {
+					key = appendBenchmarkKey(key[:0], random.IntN(*benchmarkKeyCount))
+					editor.Put(borrowString(key), getBenchmarkValue(random), version)
+				}
+				_, replacedBytes := editor.Finish()
+				if unreclaimedBytes += replacedBytes; unreclaimedBytes > 128<<20 {
+					unreclaimedBytes = 0
+					Reclaim()
+				}
+			}
+			reportTimePerKey(b, batchSize)
+		})
+	}
 }

@@ -38,7 +38,10 @@ func (b *builder) deleteRanges(tree subtree, ranges []keyRange) subtree {
 		replacements[index].tree = worker.deleteRanges(tree.node.getChild(replacements[index].index), childRanges[index])
 	}
 	if len(ranges) >= minForkRanges {
-		b.fork(len(replacements), deleteFromChild)
+		b.fork(len(replacements), func(worker *builder, index int) {
+			deleteFromChild(worker, index)
+			replacements[index].tree = worker.completeHashes(replacements[index].tree)
+		})
 	} else {
 		for index := range replacements {
 			deleteFromChild(b, index)

@@ -9,11 +9,14 @@ import (
 
 const (
 	// minWorkerWrites is the least number of scattered writes that pays for one more goroutine, and its wakeup.
-	minWorkerWrites = 48
+	minWorkerWrites = 64
 	// minLeafTaskWrites is the same for writes into one leaf, which cost far less each.
 	minLeafTaskWrites = 1024
 	// tasksPerWorker evens out tasks of unequal cost, and workers that start late.
 	tasksPerWorker = 4
+	// A task's nodes are hashed together, so they must be enough to fill the lanes, and must fit in the CPU's cache.
+	minTaskWrites = 64
+	maxTaskWrites = 128
 )
 
 // runTasks is runTasksOn all Ps.
@@ -59,11 +62,10 @@ func (b *builder) forkOn(maxWorkerCount, taskCount int, task func(worker *builde
 	})
 }
 
-// writeTask holds the writes into adjacent children of parent.
+// writeTask holds adjacent subtrees with their writes.
 type writeTask struct {
-	parent       *node
-	replacements []replacement
-	writeCount   int
+	roots      []*replacement
+	writeCount int
 }
 
 // dividedNode is an inner node whose writes were divided among tasks. The result replaces *tree.
@@ -75,56 +77,52 @@ type dividedNode struct {
 // writePlan divides a batch into tasks of about taskWrites, at whatever depths those are. See journal/parallel-builds.md.
 type writePlan struct {
 	taskWrites int
-	tasks      []writeTask
-	nodes      []dividedNode // parents first
+	roots      []*replacement // in key order
+	nodes      []dividedNode  // parents first
 }
 
-func (p *writePlan) divideWrites(tree *subtree, writes []write) {
-	parent := tree.node
-	replacements := partitionWrites(make([]replacement, 0, parent.count()), parent, writes)
-	p.nodes = append(p.nodes, dividedNode{tree, replacements})
-	start, writeCount := 0, 0
-	endTask := func(end int) {
-		if start < end {
-			p.tasks = append(p.tasks, writeTask{parent, replacements[start:end], writeCount})
-		}
-		start, writeCount = end, 0
+func (p *writePlan) divideWrites(target *replacement) {
+	if len(target.writes) <= p.taskWrites || target.tree.shape.level == 0 {
+		p.roots = append(p.roots, target)
+		return
 	}
+	parent := target.tree.node
+	replacements := partitionWrites(make([]replacement, 0, parent.count()), parent, target.writes)
+	p.nodes = append(p.nodes, dividedNode{&target.tree, replacements})
 	for index := range replacements {
-		next := &replacements[index]
-		if len(next.writes) > 2*p.taskWrites && parent.shapes()[next.index].level > 0 {
-			endTask(index)
-			start, next.tree = index+1, parent.getChild(next.index)
-			p.divideWrites(&next.tree, next.writes)
-		} else if writeCount += len(next.writes); writeCount >= p.taskWrites {
-			endTask(index + 1)
-		}
+		p.divideWrites(&replacements[index])
 	}
-	endTask(len(replacements))
 }
 
-// applyInParallel is applyWrites on as many goroutines as pay for themselves.
-func (b *builder) applyInParallel(tree subtree, writes []write) subtree {
-	workerCount := min(len(writes)/minWorkerWrites, runtime.GOMAXPROCS(0))
-	if workerCount < 2 {
-		return b.applyWrites(tree, writes, len(writes))
-	}
-	plan := writePlan{taskWrites: len(writes) / (workerCount * tasksPerWorker)}
-	if tree.shape.level == 0 {
-		return b.applyWrites(tree, writes, plan.taskWrites)
-	}
-	result := new(tree)
-	plan.divideWrites(result, writes)
-	slices.SortFunc(plan.tasks, func(left, right writeTask) int { return right.writeCount - left.writeCount })
-	b.forkOn(workerCount, len(plan.tasks), func(worker *builder, index int) {
-		task := &plan.tasks[index]
-		worker.applyToChildren(task.parent, task.replacements, plan.taskWrites)
-		for position := range task.replacements {
-			task.replacements[position].tree.completeHash()
+// listTasks returns the tasks, largest first.
+func (p *writePlan) listTasks() (tasks []writeTask) {
+	start, writeCount := 0, 0
+	for index, root := range p.roots {
+		if writeCount += len(root.writes); writeCount >= p.taskWrites || index == len(p.roots)-1 {
+			tasks, start, writeCount = append(tasks, writeTask{p.roots[start : index+1], writeCount}), index+1, 0
 		}
+	}
+	slices.SortFunc(tasks, func(left, right writeTask) int { return right.writeCount - left.writeCount })
+	return tasks
+}
+
+// applyInParallel is applyWrites for one tree, on as many goroutines as pay for themselves.
+func (b *builder) applyInParallel(tree subtree, writes []write) subtree {
+	whole := &replacement{tree: tree, writes: writes}
+	if len(writes) <= maxTaskWrites {
+		b.applyWrites([]*replacement{whole}, minLeafTaskWrites)
+		return whole.tree
+	}
+	workerCount := min(len(writes)/minWorkerWrites, runtime.GOMAXPROCS(0))
+	evenWrites := len(writes) / (workerCount * tasksPerWorker)
+	plan := writePlan{taskWrites: min(max(evenWrites, minTaskWrites), maxTaskWrites)}
+	plan.divideWrites(whole)
+	tasks := plan.listTasks()
+	b.forkOn(workerCount, len(tasks), func(worker *builder, index int) {
+		worker.applyWrites(tasks[index].roots, max(evenWrites, minLeafTaskWrites))
 	})
 	for _, divided := range slices.Backward(plan.nodes) {
 		*divided.tree = b.replaceChildren(*divided.tree, divided.replacements)
 	}
-	return *result
+	return whole.tree
 }

@@ -99,7 +99,7 @@ func (s *Sweep) visitEntries(n *node, span Span, skippedNumber uint64, visit fun
 			if index == end-1 {
 				childSpan.End = span.End
 			} else {
-				n.prefetchChild(index + 1)
+				prefetchNode(n.links()[index+1], n.shapes()[index+1])
 			}
 			span.Start, err = nil, s.visitEntries(n.links()[index], childSpan, skippedNumber, visit)
 		}

@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package shabatch
+
+const hasLanes = false
+
+func compressLanes(*laneSet, int) {}
