@@ -18,10 +18,12 @@ type write struct {
 type replacement struct {
 	index  int
 	writes []write // the writes that produce tree, if any do
-	// tree is the old child until its writes are applied.
+	// tree is the old child, without its hash, until its writes are applied.
 	tree subtree
 	// childCount is the number of the old child's own replacements, in builder.visits.
 	childCount int
+	// keepsFirstKey is set if tree is known to have the old child's first key.
+	keepsFirstKey bool
 }
 
 func (n *node) getChild(index int) subtree {
@@ -59,14 +61,14 @@ func (b *builder) applyWrites(roots []*replacement, leafTaskWrites int) {
 			prefetchNode(visits[ahead].tree.node, visits[ahead].tree.shape)
 		}
 		if next := &visits[index]; next.childCount == 0 {
-			next.tree = b.applyToLeaf(next.tree, next.writes, leafTaskWrites)
+			b.applyToLeaf(next, leafTaskWrites)
 		} else {
-			next.tree = b.replaceChildren(next.tree, visits[childrenEnd-next.childCount:childrenEnd])
+			next.keepsFirstKey = b.replaceChildren(&next.tree, visits[childrenEnd-next.childCount:childrenEnd])
 			childrenEnd -= next.childCount
 		}
 	}
 	for index, root := range roots {
-		root.tree = visits[index].tree
+		*root = visits[index]
 		b.listUnhashed(&root.tree)
 	}
 	b.hashListedNodes()
@@ -99,7 +101,7 @@ func (b *builder) descendLevel(visits []replacement, start int) []replacement {
 
 // partitionWrites appends a replacement for each child of parent that has writes.
 func partitionWrites(replacements []replacement, parent *node, writes []write) []replacement {
-	inner := parent.encoding()
+	inner, links, shapes := parent.encoding(), parent.links(), parent.shapes()
 	for len(writes) > 0 {
 		index := parent.findChildIndex(writes[0].key)
 		count := len(writes)
@@ -107,7 +109,9 @@ func partitionWrites(replacements []replacement, parent *node, writes []write) [
 			prefix, suffix := inner.prefix(), inner.suffix(index+1)
 			count = sort.Search(count, func(i int) bool { return compareSplitKey(prefix, suffix, writes[i].key) <= 0 })
 		}
-		replacements = append(replacements, replacement{index: index, writes: writes[:count], tree: parent.getChild(index)})
+		replacements = append(replacements, replacement{})
+		added := &replacements[len(replacements)-1]
+		added.index, added.writes, added.tree.node, added.tree.shape = index, writes[:count], links[index], shapes[index]
 		writes = writes[count:]
 	}
 	return replacements
@@ -121,12 +125,15 @@ func compareSplitKey(prefix, suffix, key []byte) int {
 	return bytes.Compare(suffix, key[len(prefix):])
 }
 
-func (b *builder) applyToLeaf(tree subtree, writes []write, taskWrites int) subtree {
-	b.retire(tree.node)
-	if result, isApplicable := b.spliceEntries(tree, writes); isApplicable {
-		return result
+func (b *builder) applyToLeaf(leaf *replacement, taskWrites int) {
+	b.retire(leaf.tree.node)
+	if leaf.keepsFirstKey = b.spliceEntries(&leaf.tree, leaf.writes); !leaf.keepsFirstKey {
+		leaf.tree = b.mergeInParallel(leaf.tree.node, leaf.writes, taskWrites)
 	}
-	leaf, taskCount := tree.node, len(writes)/taskWrites
+}
+
+func (b *builder) mergeInParallel(leaf *node, writes []write, taskWrites int) subtree {
+	taskCount := len(writes) / taskWrites
 	if taskCount < 2 {
 		return b.mergeWrites(leaf, 0, leaf.count(), writes)
 	}
@@ -184,8 +191,8 @@ func (n *node) getManifest(index int) *node {
 	return n.links()[index]
 }
 
-// replaceChildren returns the canonical tree of parent's children after the replacements, which are in order.
-func (b *builder) replaceChildren(parent subtree, replacements []replacement) subtree {
+// replaceChildren sets *parent to the canonical tree of its children after the replacements, which are in order.
+func (b *builder) replaceChildren(parent *subtree, replacements []replacement) (keepsKeys bool) {
 	b.retire(parent.node)
 	var shapeBuffer [maxChildCount]shape
 	shapes := append(shapeBuffer[:0], parent.node.shapes()...)
@@ -198,9 +205,9 @@ func (b *builder) replaceChildren(parent subtree, replacements []replacement) su
 		}
 	}
 	if keepsStructure(parent, replacements, shapes) {
-		inner := b.patchChildren(parent.node, replacements, shapes)
-		inner.setSums(newSums)
-		return subtree{node: inner, shape: parent.shape}
+		parent.node, parent.hash = b.patchChildren(parent.node, replacements, shapes), Hash{}
+		parent.node.setSums(newSums)
+		return true
 	}
 	// The unchanged children are not in the CPU's cache, so their records come from parent.
 	leftPriority := uint32(edgePriority)
@@ -220,7 +227,8 @@ func (b *builder) replaceChildren(parent subtree, replacements []replacement) su
 			leftPriority = rightPriority
 		}
 	}
-	return b.finishWithSums(&newSums)
+	*parent = b.finishWithSums(&newSums)
+	return false
 }
 
 // findFirstPriority returns the priority of the boundary before the first of siblings that is not empty.
@@ -235,17 +243,21 @@ func findFirstPriority(siblings []shape) uint32 {
 
 // keepsStructure reports whether parent stays canonical, with the same keys, if
 // its children are merely replaced. shapes are the children's new shapes.
-func keepsStructure(parent subtree, replacements []replacement, shapes []shape) bool {
-	e := parent.node.encoding()
+func keepsStructure(parent *subtree, replacements []replacement, shapes []shape) bool {
+	e, oldShapes := parent.node.encoding(), parent.node.shapes()
 	for replacementIndex := range replacements {
 		index, child := replacements[replacementIndex].index, &replacements[replacementIndex].tree
+		keepsFirstKey := replacements[replacementIndex].keepsFirstKey
+		if keepsFirstKey && child.shape == oldShapes[index] {
+			continue // A neighbor whose shape has changed checks their common boundary.
+		}
 		if child.node == nil || child.shape.level >= parent.shape.level ||
 			!child.shape.isIntact(getBoundaryPriority(shapes, index), getBoundaryPriority(shapes, index+1)) ||
 			!keepsBoundary(shapes, index, parent.shape.level) || !keepsBoundary(shapes, index+1, parent.shape.level) {
 			return false
 		}
 		var keyBuffer [128]byte
-		if compareSplitKey(e.prefix(), e.suffix(index), child.node.encoding().appendKey(keyBuffer[:0], 0)) != 0 {
+		if !keepsFirstKey && compareSplitKey(e.prefix(), e.suffix(index), child.node.encoding().appendKey(keyBuffer[:0], 0)) != 0 {
 			return false
 		}
 	}

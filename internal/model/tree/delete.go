@@ -51,7 +51,8 @@ func (b *builder) deleteRanges(tree subtree, ranges []keyRange) subtree {
 	if len(replacements) == 0 {
 		return tree
 	}
-	return b.replaceChildren(tree, replacements)
+	b.replaceChildren(&tree, replacements)
+	return tree
 }
 
 // partitionRanges returns a replacement for each child of inner that ranges overlap, and the

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"holloway.example/rootcast/internal/platform/shabatch"
 )
@@ -27,10 +28,16 @@ func (b *builder) listUnhashed(tree *subtree) {
 func (b *builder) listNode(n *node, hash *Hash) int {
 	e, height := n.encoding(), 0
 	if e.kind() == kindInner {
-		hashes := e[len(e)-e.count()*hashBytes:]
-		for index, child := range n.links() {
+		// A mask of the likely children avoids a mispredicted branch for each.
+		count, candidates := e.count(), uint32(0)
+		hashes := e[len(e)-count*hashBytes:]
+		for index := range count {
+			candidates |= uint32(maskIfLess(binary.LittleEndian.Uint64(hashes[index*hashBytes:]), 1)) & (1 << (index % maxChildCount))
+		}
+		for ; candidates != 0; candidates &= candidates - 1 {
+			index := bits.TrailingZeros32(candidates)
 			if childHash := (*Hash)(hashes[index*hashBytes:]); isUnhashed(childHash) {
-				height = max(height, b.listNode(child, childHash))
+				height = max(height, b.listNode(n.links()[index], childHash))
 			}
 		}
 	}

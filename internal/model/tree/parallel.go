@@ -108,7 +108,7 @@ func (p *writePlan) listTasks() (tasks []writeTask) {
 
 // applyInParallel is applyWrites for one tree, on as many goroutines as pay for themselves.
 func (b *builder) applyInParallel(tree subtree, writes []write) subtree {
-	whole := &replacement{tree: tree, writes: writes}
+	whole := &replacement{tree: subtree{node: tree.node, shape: tree.shape}, writes: writes}
 	if len(writes) <= maxTaskWrites {
 		b.applyWrites([]*replacement{whole}, minLeafTaskWrites)
 		return whole.tree
@@ -122,7 +122,7 @@ func (b *builder) applyInParallel(tree subtree, writes []write) subtree {
 		worker.applyWrites(tasks[index].roots, max(evenWrites, minLeafTaskWrites))
 	})
 	for _, divided := range slices.Backward(plan.nodes) {
-		*divided.tree = b.replaceChildren(*divided.tree, divided.replacements)
+		b.replaceChildren(divided.tree, divided.replacements)
 	}
 	return whole.tree
 }

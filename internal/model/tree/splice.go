@@ -12,11 +12,11 @@ type splice struct {
 }
 
 // spliceEntries is the common case of mergeWrites: every write puts an inline value, the leaf's first key and prefix
-// stay, and the entries still fit in one leaf. It then copies ranges, and neither decodes nor hashes another entry.
-func (b *builder) spliceEntries(leaf subtree, writes []write) (result subtree, isApplicable bool) {
+// stay, and the entries still fit in one leaf. It then replaces *leaf by copying ranges, and neither decodes nor hashes another entry.
+func (b *builder) spliceEntries(leaf *subtree, writes []write) (isApplicable bool) {
 	old := leaf.node.encoding()
 	if old.hasLinks() || len(writes) > maxSpliceCount {
-		return subtree{}, false
+		return false
 	}
 	var buffer [maxSpliceCount]splice
 	splices, prefix := buffer[:len(writes)], old.prefix()
@@ -26,7 +26,7 @@ func (b *builder) spliceEntries(leaf subtree, writes []write) (result subtree, i
 		next := &writes[position]
 		index, isFound := old.search(next.key)
 		if len(next.payload) == 0 || !isFound && (index == 0 || !bytes.HasPrefix(next.key, prefix)) {
-			return subtree{}, false
+			return false
 		}
 		splices[position] = splice{index, index, next.key[len(prefix):]}
 		valueBytes := int(decodePayload(next.payload).Size)
@@ -43,12 +43,12 @@ func (b *builder) spliceEntries(leaf subtree, writes []write) (result subtree, i
 		}
 	}
 	if weight > maxLeafWeight {
-		return subtree{}, false
+		return false
 	}
 
-	result = subtree{node: b.newNode(kindLeaf, count, size, false), shape: leaf.shape}
-	result.shape.weight, result.shape.innerPriority = uint16(weight), innerPriority
-	e, keysEnd := result.node.encoding(), old.keysEnd()
+	leaf.node, leaf.hash = b.newNode(kindLeaf, count, size, false), Hash{}
+	leaf.shape.weight, leaf.shape.innerPriority = uint16(weight), innerPriority
+	e, keysEnd := leaf.node.encoding(), old.keysEnd()
 	if count == old.count() {
 		copy(e[suffixTableOffset:], old[suffixTableOffset:keysEnd])
 	} else {
@@ -60,8 +60,8 @@ func (b *builder) spliceEntries(leaf subtree, writes []write) (result subtree, i
 	}
 	e.spliceSpans(keysEnd, keysEnd+computeTableBytes(count), old, old.keysEnd(), splices)
 	e.setTotals(sum)
-	*result.node.footprint() = footprint
-	return result, true
+	*leaf.node.footprint() = footprint
+	return true
 }
 
 // spliceSpans writes the spans of old's table at oldTableOffset, after the sorted splices, from offset on,
