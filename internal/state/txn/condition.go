@@ -12,34 +12,32 @@ func (k *Keyspace) EvaluateCondition(condition *kv.Condition, level replicated.L
 	if condition.Kind == kv.ConditionPrefixUnchangedSince {
 		return k.isPrefixUnchanged(condition)
 	}
-	return k.evaluateKeyCondition(condition, level), nil
-}
-
-func (k *Keyspace) evaluateKeyCondition(condition *kv.Condition, level replicated.Level) bool {
 	item := k.editor.Item(condition.Key)
 	switch condition.Kind {
 	case kv.ConditionVersionEquals:
-		return item.Version == condition.Version
+		return item.Version == condition.Version, nil
 	case kv.ConditionValueEquals:
 		if !item.Exists() || int(item.Size) != len(condition.Value) {
-			return false
+			return false, nil
 		}
 		value, _ := k.editor.Value(condition.Key)
-		return bytes.Equal(value, condition.Value)
+		return bytes.Equal(value, condition.Value), nil
 	case kv.ConditionUnchangedSince:
 		if item.Exists() {
-			return item.Version <= condition.Version
+			return item.Version <= condition.Version, nil
 		}
-		return !k.deletions.mayHaveDeleted(condition.Key, condition.Version, level)
+		isDeleted, cost := k.deletions.mayHaveDeleted(condition.Key, condition.Version, level)
+		return !isDeleted, k.ReserveCost(cost)
 	default:
-		return !item.Exists()
+		return !item.Exists(), nil
 	}
 }
 
 // isPrefixUnchanged evaluates a kv.ConditionPrefixUnchangedSince.
 func (k *Keyspace) isPrefixUnchanged(condition *kv.Condition) (isUnchanged bool, err error) {
-	if k.directories.mayHaveDeletedUnder(condition.Key, condition.Version, &k.deletions) {
-		return false, nil
+	isDeleted, cost := k.directories.mayHaveDeletedUnder(condition.Key, condition.Version, &k.deletions)
+	if err = k.ReserveCost(cost); isDeleted || err != nil {
+		return false, err
 	}
 	isUnchanged = true
 	k.editor.Scan(condition.Key, computePrefixEnd(condition.Key), func(key string, item kv.Item) bool {

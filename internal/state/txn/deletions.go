@@ -84,16 +84,23 @@ func (t *deletionTable) restoreLog(decoded *deletionLog) {
 	}
 }
 
-func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64, level replicated.Level) bool {
+// mayHaveDeleted also returns the cost of the prefixes of key that it has hashed. The tags that decide this are newer than the horizon, so all members have them.
+func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64, level replicated.Level) (isDeleted bool, cost Cost) {
 	if level.LacksDeletionTags() {
-		return t.mayHaveDeletedUntagged(key, afterVersion)
+		return t.mayHaveDeletedUntagged(key, afterVersion), Cost{}
+	}
+	if max(t.horizon, t.newestVersions[hashWithTag(key, keyTag)]) > afterVersion {
+		return true, Cost{}
 	}
 	for length := range len(key) + 1 {
-		if t.tagVersions[length] > afterVersion && t.newestVersions[hashWithTag(key[:length], length)] > afterVersion {
-			return true
+		if t.tagVersions[length] > afterVersion {
+			cost.ScannedCount++
+			if t.newestVersions[hashWithTag(key[:length], length)] > afterVersion {
+				return true, cost
+			}
 		}
 	}
-	return max(t.horizon, t.newestVersions[hashWithTag(key, keyTag)]) > afterVersion
+	return false, cost
 }
 
 // recordDeletion records the deletion of a key or a prefix at version.
@@ -117,7 +124,8 @@ func (k *Keyspace) GetDeletionHorizon() uint64 { return k.deletions.horizon }
 
 // MayHaveDeleted returns false only if no deletion after afterVersion covered key.
 func (k *Keyspace) MayHaveDeleted(key string, afterVersion uint64, level replicated.Level) bool {
-	return k.deletions.mayHaveDeleted(key, afterVersion, level)
+	isDeleted, _ := k.deletions.mayHaveDeleted(key, afterVersion, level)
+	return isDeleted
 }
 
 // RaiseLevel follows the rise from the level previous to level, at version.

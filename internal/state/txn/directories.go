@@ -109,17 +109,19 @@ func (t *directoryTable) compactRecords() {
 }
 
 // mayHaveDeletedUnder looks up a raw prefix in deletions, if a marker shows that one may cover directory.
-func (t *directoryTable) mayHaveDeletedUnder(directory string, afterVersion uint64, deletions *deletionTable) bool {
+func (t *directoryTable) mayHaveDeletedUnder(directory string, afterVersion uint64, deletions *deletionTable) (bool, Cost) {
 	// A deleted prefix that is longer than the recorded directory has a record there too.
 	directory = findRecordedDirectory(directory)
-	if t.mayHaveDeleted(directory, afterVersion, replicated.LevelCapacity) {
-		return true
+	isDeleted, cost := t.mayHaveDeleted(directory, afterVersion, replicated.LevelCapacity)
+	if isDeleted {
+		return true, cost
 	}
 	for ancestor := directory; ancestor != ""; {
 		ancestor = findParentDirectory(ancestor)
 		if t.newestVersions[hashWithTag(formatRawPrefixMarker(ancestor), keyTag)] > afterVersion {
-			return deletions.mayHaveDeleted(directory, afterVersion, replicated.LevelCapacity)
+			isCovered, rawCost := deletions.mayHaveDeleted(directory, afterVersion, replicated.LevelCapacity)
+			return isCovered, cost.Add(rawCost)
 		}
 	}
-	return false
+	return false, cost
 }

@@ -12,7 +12,8 @@ import (
 func requireDeletedUnder(t *testing.T, keyspace *Keyspace, afterVersion uint64, expected map[string]bool) {
 	t.Helper()
 	for directory, isDeleted := range expected {
-		statetest.RequireEqual(t, "deletion under "+directory, keyspace.directories.mayHaveDeletedUnder(directory, afterVersion, &keyspace.deletions), isDeleted)
+		actual, _ := keyspace.directories.mayHaveDeletedUnder(directory, afterVersion, &keyspace.deletions)
+		statetest.RequireEqual(t, "deletion under "+directory, actual, isDeleted)
 	}
 }
 
