@@ -3,6 +3,8 @@
 package apply
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -11,29 +13,48 @@ import (
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
-// Each commit fits the memory quota only by the exact size of the directory that it replaces, which forces a build.
-func TestForcedBuildsCountAsWork(t *testing.T) {
+// measureWork returns the work of 200 repetitions of request, in a store whose memory quota has freeBytes.
+func measureWork(t *testing.T, request kv.Txn, freeBytes uint64) int64 {
+	t.Helper()
 	const commitCount = 200
-	measureWork := func(freeBytes uint64) int64 {
-		replacement := buildTxn(kv.Operation{Kind: kv.OperationDeletePrefix, Key: "b/"},
-			kv.Operation{Kind: kv.OperationPut, Key: "b/0", Value: make([]byte, 100)}, kv.Operation{Kind: kv.OperationPut, Key: "a/" + longName + "0"})
-		log := buildLog(amplifyingShape{
-			func() []kv.Txn { return append(buildPuts("a/"+longName, 1000, 0, 0), replacement) }, commitCount,
-			func(int, *rand.Rand) kv.Txn { return replacement },
-		}, statemachine.LevelIntegrity, 1, false)
-		applier := log.applySetup(t)
-		limit := kv.MemoryLimit{Bytes: 1 << 30, QuotaBytes: applier.update.Tree.Size().Footprint + freeBytes, LeaseQuotaBytes: 32 << 20}
-		log.load[0].Data = statemachine.EncodeEntry(0, statemachine.AppendMemoryLimit(nil, limit))
-		previousBytes, previousVersion := applier.work.totalBytes, applier.update.Version
-		for _, entry := range log.load {
-			applier.applyEntry(entry)
-		}
-		if applier.startBuild(0)(); applier.update.Version != previousVersion+commitCount-1 {
-			t.Fatalf("%d commits were applied, expected %d", applier.update.Version-previousVersion, commitCount-1)
-		}
-		return applier.work.totalBytes - previousBytes
+	log := buildLog(amplifyingShape{
+		func() []kv.Txn { return append(buildPuts("a/"+longName, 1000, 0, 0), request) }, commitCount,
+		func(int, *rand.Rand) kv.Txn { return request },
+	}, statemachine.LevelIntegrity, 1, false)
+	applier := log.applySetup(t)
+	limit := kv.MemoryLimit{Bytes: 1 << 30, QuotaBytes: applier.update.Tree.Size().Footprint + freeBytes, LeaseQuotaBytes: 32 << 20}
+	log.load[0].Data = statemachine.EncodeEntry(0, statemachine.AppendMemoryLimit(nil, limit))
+	previousBytes, previousVersion := applier.work.totalBytes, applier.update.Version
+	for _, entry := range log.load {
+		applier.applyEntry(entry)
 	}
-	if fullBytes, freeBytes := measureWork(0), measureWork(tree.MaxBufferedBytes); fullBytes < 2*freeBytes {
-		t.Errorf("the work is %d bytes at the quota and %d below it, expected at least twice as much", fullBytes, freeBytes)
+	if applier.startBuild(0)(); applier.update.Version != previousVersion+commitCount-1 {
+		t.Fatalf("%d commits were applied, expected %d", applier.update.Version-previousVersion, commitCount-1)
+	}
+	return applier.work.totalBytes - previousBytes
+}
+
+// Each commit fits the memory quota only by the exact size of the directory that it replaces.
+func TestFullQuotaForcesNoBuild(t *testing.T) {
+	replacement := buildTxn(kv.Operation{Kind: kv.OperationDeletePrefix, Key: "b/"},
+		kv.Operation{Kind: kv.OperationPut, Key: "b/0", Value: make([]byte, 100)}, kv.Operation{Kind: kv.OperationPut, Key: "a/" + longName + "0"})
+	if fullBytes, freeBytes := measureWork(t, replacement, 0), measureWork(t, replacement, tree.MaxBufferedBytes); fullBytes != freeBytes {
+		t.Errorf("the work is %d bytes at the quota, expected the %d below it", fullBytes, freeBytes)
+	}
+}
+
+// The scans of directory b/ skip so many buffered deletions that they force builds.
+func TestForcedBuildsCountAsWork(t *testing.T) {
+	measureScans := func(directory string) int64 {
+		request := buildTxn(kv.Operation{Kind: kv.OperationPut, Key: "a/" + longName + "0"})
+		for index := range 60 {
+			key := fmt.Sprint("b/", index)
+			request.Conditions = append(request.Conditions, kv.Condition{Kind: kv.ConditionPrefixUnchangedSince, Key: directory, Version: math.MaxInt64})
+			request.Operations = append(request.Operations, kv.Operation{Kind: kv.OperationPut, Key: key}, kv.Operation{Kind: kv.OperationDelete, Key: key})
+		}
+		return measureWork(t, request, tree.MaxBufferedBytes)
+	}
+	if forcedBytes, plainBytes := measureScans("b/"), measureScans("c/"); forcedBytes <= plainBytes {
+		t.Errorf("the work is %d bytes with forced builds, expected more than the %d without", forcedBytes, plainBytes)
 	}
 }

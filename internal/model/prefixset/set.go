@@ -60,6 +60,15 @@ func (s *Set) FindPosition(key string) int {
 	return s.findInterval(key).position
 }
 
+// FindOutermost returns the shortest prefix of key in the set, if there is one.
+func (s *Set) FindOutermost(key string) (prefix string, isFound bool) {
+	if s.IsEmpty() {
+		return "", false
+	}
+	found := s.findInterval(key)
+	return found.outermost, found.position != 0
+}
+
 func (s *Set) findInterval(key string) (found interval) {
 	s.intervals.DescendFunc(btreemap.LE(key), btreemap.Min[string](), func(_ string, next interval) bool {
 		found = next

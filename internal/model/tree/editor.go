@@ -47,6 +47,7 @@ type Editor struct {
 	replaced     Replacement // by flushes since the last Seal
 	chunkHashes  ChunkHashes
 	scans        scanState
+	sizes        sizeState
 	// bufferedBytes counts against MaxBufferedBytes, and rewrittenBytes against MaxRewrittenBytes.
 	bufferedBytes, rewrittenBytes int
 	// flushedBytes is the result of TakeFlushedBytes.
@@ -141,6 +142,9 @@ func (e *Editor) Append(key string, suffix []byte, version uint64) {
 	if last := e.findWrite(key); last != nil && last.pending != nil {
 		e.chargeAppend(key, last.pending.keptBytes+len(last.pending.tail), len(suffix))
 		last.pending.version, last.pending.tail = version, append(last.pending.tail, suffix...)
+		if index := e.lastWrites[key]; index < e.sizes.writeCount {
+			e.measureWrite(index)
+		}
 	} else if item := e.Item(key); item.IsChunked() {
 		e.chargeAppend(key, int(item.Size), len(suffix))
 		e.rewrittenBytes += ComputeRewrittenBytes(int(item.Size))
@@ -191,7 +195,10 @@ func (e *Editor) addWrite(key string, item kv.Item, pending *pendingValue) {
 }
 
 // DeletePrefix removes every key that starts with prefix, in time that does not depend on their number.
-func (e *Editor) DeletePrefix(prefix string) { e.deletedPrefixes.Add(prefix, len(e.writes)+1) }
+func (e *Editor) DeletePrefix(prefix string) {
+	e.deletedPrefixes.Add(prefix, len(e.writes)+1)
+	e.sizes.newDeletions = append(e.sizes.newDeletions, prefix)
+}
 
 // DataBytesBound returns an upper bound on DataBytes in constant time. The bound
 // depends on batching, so a replicated decision may use it only to skip DataBytes.
@@ -199,16 +206,6 @@ func (e *Editor) DataBytesBound() uint64 { return e.SizeBound().DataBytes }
 
 // SizeBound is DataBytesBound for Size.
 func (e *Editor) SizeBound() Size { return e.base.Size().add(e.sealedBound).add(e.added) }
-
-// DataBytes returns the exact total size of the keys and values. It applies the
-// buffered writes, which then no longer share work with later ones.
-func (e *Editor) DataBytes() uint64 { return e.Size().DataBytes }
-
-// Size returns the exact size of all entries, at the same cost as DataBytes.
-func (e *Editor) Size() Size {
-	e.flush()
-	return e.base.Size()
-}
 
 // Finish returns the tree with every write applied, and an estimate of the
 // memory that only the previous tree still needs. It divides a large batch among
@@ -240,7 +237,7 @@ func (e *Editor) Seal(done func(tree Tree, replaced Replacement)) (build func() 
 		e.spareWrites = nil
 	}
 	e.deletedPrefixes, e.lastWrites, e.indexedCount, e.added, e.replaced = prefixset.Set{}, nil, 0, Size{}, Replacement{}
-	e.scans, e.bufferedBytes, e.rewrittenBytes = scanState{}, 0, 0
+	e.scans, e.sizes, e.bufferedBytes, e.rewrittenBytes = scanState{}, sizeState{}, 0, 0
 	return e.buildBase
 }
 

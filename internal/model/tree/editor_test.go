@@ -30,9 +30,8 @@ func TestEditorReadsBufferedWrites(t *testing.T) {
 				continue
 			}
 			bound, expected := w.editor.DataBytesBound(), w.model.computeDataBytes()
-			if w.editor.DataBytes() != expected || bound < expected || w.editor.base.KeyCount() != uint64(len(w.model)) {
-				t.Fatalf("DataBytes = %d, DataBytesBound = %d and KeyCount = %d, expected %d bytes and %d keys",
-					w.editor.DataBytes(), bound, w.editor.base.KeyCount(), expected, len(w.model))
+			if w.editor.DataBytes() != expected || bound < expected {
+				t.Fatalf("DataBytes = %d and DataBytesBound = %d, expected %d", w.editor.DataBytes(), bound, expected)
 			}
 		}
 		w.model.checkTree(t, w.drawTree(t))

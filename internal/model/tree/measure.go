@@ -18,6 +18,10 @@ func (s Size) add(other Size) Size {
 	return Size{s.DataBytes + other.DataBytes, s.Footprint + other.Footprint}
 }
 
+func (s Size) subtract(other Size) Size {
+	return Size{s.DataBytes - other.DataBytes, s.Footprint - other.Footprint}
+}
+
 func computeEntrySize(keyBytes, valueBytes int) Size {
 	return Size{uint64(keyBytes + valueBytes), ComputeFootprint(keyBytes, valueBytes)}
 }
@@ -38,20 +42,19 @@ func (t Tree) MeasurePrefix(prefix string) uint64 { return t.MeasurePrefixSize(p
 // MeasurePrefixSize returns the size of the entries whose keys start with prefix. It walks two paths.
 func (t Tree) MeasurePrefixSize(prefix string) Size {
 	defer runtime.KeepAlive(t)
-	start, end := t.root.node.measureBelow([]byte(prefix)), t.Size()
-	if endKey := kv.PrefixEnd([]byte(prefix)); endKey != nil {
-		end = t.root.node.measureBelow(endKey)
+	startKey, common := borrowBytes(prefix), t.root.node
+	endKey := kv.PrefixEnd(startKey)
+	if endKey == nil {
+		return t.Size().subtract(common.measureBelow(startKey))
 	}
-	return Size{end.DataBytes - start.DataBytes, end.Footprint - start.Footprint}
-}
-
-// MeasurePrefix is Tree.MeasurePrefix with the buffered writes, at the same cost as DataBytes.
-func (e *Editor) MeasurePrefix(prefix string) uint64 { return e.MeasurePrefixSize(prefix).DataBytes }
-
-// MeasurePrefixSize is Tree.MeasurePrefixSize with the buffered writes, at the same cost as DataBytes.
-func (e *Editor) MeasurePrefixSize(prefix string) Size {
-	e.flush()
-	return e.base.MeasurePrefixSize(prefix)
+	for common.encoding().kind() == kindInner {
+		child := common.findChild(startKey)
+		if child != common.findChild(endKey) {
+			break
+		}
+		common = child
+	}
+	return common.measureBelow(endKey).subtract(common.measureBelow(startKey))
 }
 
 // measureBelow returns the size of the entries whose keys are below key.

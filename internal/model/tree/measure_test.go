@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"pgregory.net/rapid"
 )
 
 func TestMeasurePrefixAgreesWithSumOfEntries(t *testing.T) {
@@ -26,5 +28,48 @@ func TestMeasurePrefixAgreesWithSumOfEntries(t *testing.T) {
 				t.Errorf("prefix %q of %d keys has size %+v, expected %+v", prefix, len(sizes), actual, expected)
 			}
 		}
+		editor.Finish()
 	}
+}
+
+func TestEditorMeasuresBufferedWritesWithoutBuilding(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		w := drawWorkload(t)
+		w.drawTree(t)
+		w.editor.TakeFlushedBytes()
+		for range 100 {
+			w.applyOperations(1+w.random.IntN(6), 20)
+			key := w.generateKey()
+			switch w.random.IntN(8) {
+			case 0:
+				w.deletePrefix(key[:w.random.IntN(min(len(key), 6)+1)])
+			case 1, 2:
+				for range 3 {
+					w.appendValue(key)
+					w.editor.Size()
+				}
+			}
+			for _, prefix := range []string{"", key[:w.random.IntN(min(len(key), 6))], key} {
+				if actual, expected := w.editor.MeasurePrefixSize(prefix), w.model.measurePrefix(prefix); actual != expected {
+					t.Fatalf("prefix %q has size %+v, expected %+v", prefix, actual, expected)
+				}
+			}
+			if actual, expected := w.editor.Size(), w.model.measurePrefix(""); actual != expected {
+				t.Fatalf("Size = %+v, expected %+v", actual, expected)
+			}
+		}
+		if flushedBytes := w.editor.TakeFlushedBytes(); flushedBytes != 0 {
+			t.Fatalf("measurements rewrote %d bytes of nodes, expected none", flushedBytes)
+		}
+	})
+}
+
+func (m model) measurePrefix(prefix string) (size Size) {
+	for key, entry := range m {
+		if strings.HasPrefix(key, prefix) {
+			size = size.add(computeEntrySize(len(key), len(entry.value)))
+		}
+	}
+	return size
 }

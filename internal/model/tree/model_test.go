@@ -85,22 +85,29 @@ func (w *workload) applyOperations(count, deletePercent int) {
 		key := w.generateKey()
 		switch {
 		case w.random.IntN(count+20) == 0:
-			prefix := key[:min(len(key), 1+w.random.IntN(5))]
-			w.editor.DeletePrefix(prefix)
-			maps.DeleteFunc(w.model, func(key string, _ modelEntry) bool { return strings.HasPrefix(key, prefix) })
+			w.deletePrefix(key[:min(len(key), 1+w.random.IntN(5))])
 		case w.random.IntN(count+40) == 0:
 			go w.editor.Seal(func(Tree, Replacement) {})()
 		case w.random.IntN(100) < deletePercent:
 			w.editor.Delete(key)
 			delete(w.model, key)
 		case w.random.IntN(10) == 0:
-			suffix := w.generateValue()
-			w.editor.Append(key, suffix, w.version)
-			w.model[key] = modelEntry{slices.Concat(w.model[key].value, suffix), w.version}
+			w.appendValue(key)
 		default:
 			w.put(key)
 		}
 	}
+}
+
+func (w *workload) deletePrefix(prefix string) {
+	w.editor.DeletePrefix(prefix)
+	maps.DeleteFunc(w.model, func(key string, _ modelEntry) bool { return strings.HasPrefix(key, prefix) })
+}
+
+func (w *workload) appendValue(key string) {
+	suffix := w.generateValue()
+	w.editor.Append(key, suffix, w.version)
+	w.model[key] = modelEntry{slices.Concat(w.model[key].value, suffix), w.version}
 }
 
 func (w *workload) put(key string) {

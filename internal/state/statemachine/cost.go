@@ -43,7 +43,7 @@ func (m *Machine) addCost(cost txn.Cost) {
 // GetEntryCost returns the cost of the last entry.
 func (m *Machine) GetEntryCost() txn.Cost { return m.entryCost }
 
-// TakeFlushCost returns the cost of the early builds that quotas and scans have forced since its last call. It differs between members.
+// TakeFlushCost returns the cost of the early builds that scans and full buffers have forced since its last call. It differs between members.
 func (m *Machine) TakeFlushCost() txn.Cost {
 	return txn.Cost{CopiedBytes: int(m.keys.GetEditor().TakeFlushedBytes())}
 }

@@ -40,7 +40,7 @@ func sumGrowth(writes []Write) (sum growth) {
 	return sum
 }
 
-// creditPrefixDeletions returns the exact growth of set, and gives it to the quotas that set touches. It rebuilds the tree.
+// creditPrefixDeletions returns the exact growth of set, and gives it to the quotas that set touches.
 func (k *Keyspace) creditPrefixDeletions(set *WriteSet) (net growth) {
 	k.ledger.resetGrowth(func(prefix string) growth {
 		if set.deletedPrefixes.FindPosition(prefix) > 0 {

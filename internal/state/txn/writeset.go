@@ -90,7 +90,6 @@ func measureEntry(key string, valueSize int) growth {
 	return growth{int64(len(key) + valueSize), int64(tree.ComputeFootprint(len(key), valueSize))}
 }
 
-// measurePrefix rebuilds the tree.
 func measurePrefix(editor *tree.Editor, prefix string) growth {
 	size := editor.MeasurePrefixSize(prefix)
 	return growth{int64(size.DataBytes), int64(size.Footprint)}
@@ -256,7 +255,7 @@ func (s *WriteSet) findState(key string) keyState {
 }
 
 // measureNetGrowth passes the exact growth of a measured set to visit in disjoint parts: first each outermost
-// deleted prefix, then each written key. It rebuilds the tree.
+// deleted prefix, then each written key.
 func (s *WriteSet) measureNetGrowth(visit func(name string, isPrefix bool, part growth)) {
 	for prefix := range s.deletedPrefixes.Outermost() {
 		visit(prefix, true, growth{}.subtract(measurePrefix(s.editor, prefix)))
