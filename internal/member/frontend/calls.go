@@ -77,7 +77,7 @@ type callTable struct {
 	proposedTag, lastTag uint64
 	copyWorker           event.Worker // nil until it is needed
 
-	proposals map[uint64]pendingProposal
+	proposals proposalTable
 	// largeTags indexes proposals by largeCommit.bodyHash.
 	largeTags    map[xxh3.Uint128]uint64
 	barriers     map[string][]barrierWaiter
@@ -92,8 +92,7 @@ func (c *callTable) init(loop event.Loop, replica *member.Replica, random *rand.
 	firstTag := random.Uint64() >> 1
 	*c = callTable{
 		loop: loop, replica: replica, firstTag: firstTag, proposedTag: firstTag, lastTag: firstTag, sweepTimer: loop.NewTimer(c.sweep),
-		proposals: map[uint64]pendingProposal{}, barriers: map[string][]barrierWaiter{}, keyWaiters: map[string]keyWaiter{},
-		largeTags: map[xxh3.Uint128]uint64{},
+		barriers: map[string][]barrierWaiter{}, keyWaiters: map[string]keyWaiter{}, largeTags: map[xxh3.Uint128]uint64{},
 	}
 }
 
@@ -186,7 +185,7 @@ func (c *callTable) addProposal(proposal pendingProposal) uint64 {
 		c.loop.Defer(c.proposeBatch)
 	}
 	c.lastTag++
-	c.proposals[c.lastTag] = proposal
+	c.proposals.add(c.lastTag, proposal)
 	c.scheduleSweep()
 	return c.lastTag
 }
@@ -214,11 +213,8 @@ func (c *callTable) proposeCommands(batch []byte, firstTag, lastTag uint64) {
 }
 
 func (c *callTable) takeProposal(tag uint64) (proposal pendingProposal, isKnown bool) {
-	if proposal, isKnown = c.proposals[tag]; isKnown {
-		delete(c.proposals, tag)
-		if proposal.large != nil {
-			delete(c.largeTags, proposal.large.bodyHash)
-		}
+	if proposal, isKnown = c.proposals.take(tag); proposal.large != nil {
+		delete(c.largeTags, proposal.large.bodyHash)
 	}
 	return proposal, isKnown
 }
@@ -241,16 +237,15 @@ func (c *callTable) failProposal(tag uint64, commitErr, idempotentErr error) {
 // failProposals fails the proposals with deadlines up to deadline. They may still be applied.
 func (c *callTable) failProposals(deadline time.Duration, reason string) {
 	var tags []uint64
-	for tag, proposal := range c.proposals {
+	for tag, proposal := range c.proposals.iterateProposals() {
 		if proposal.deadline <= deadline {
 			tags = append(tags, tag)
 		}
 	}
-	slices.Sort(tags)
 	commitErr := kv.Errorf(kv.CodeOutcomeUnknown, "the commit was proposed, and %s", reason)
 	idempotentErr := kv.Errorf(kv.CodeUnavailable, "the request was proposed, and %s", reason)
 	for _, tag := range tags {
-		if c.proposals[tag].large != nil && deadline != noDeadline {
+		if proposal := c.proposals.find(tag); proposal != nil && proposal.large != nil && deadline != noDeadline {
 			c.abandonLargeCommit(tag, commitErr)
 		} else {
 			c.failProposal(tag, commitErr, idempotentErr)
@@ -360,7 +355,7 @@ func (c *callTable) sweep() {
 	const reason = "the log did not advance in time"
 	c.failProposals(c.loop.Now(), reason)
 	c.failWaiters(c.loop.Now(), reason)
-	if len(c.proposals)+len(c.barriers)+len(c.indexWaiters)+len(c.keyWaiters) > 0 {
+	if !c.proposals.isEmpty() || len(c.barriers)+len(c.indexWaiters)+len(c.keyWaiters) > 0 {
 		c.scheduleSweep()
 	}
 }

@@ -23,9 +23,9 @@ func (c *callTable) addLargeCommit(proposal pendingProposal, body []byte) (withd
 	bodyHash := xxh3.Hash128(body)
 	tag, isRetry := c.largeTags[bodyHash]
 	if isRetry {
-		superseded := c.proposals[tag]
+		superseded := *c.proposals.find(tag)
 		proposal.large = superseded.large
-		c.proposals[tag] = proposal
+		c.proposals.add(tag, proposal)
 		superseded.onCommit(nil, server.ErrRetried)
 	} else {
 		c.proposeBatch()
@@ -51,7 +51,7 @@ func (c *callTable) proposeLargeCommit(tag uint64, commit *largeCommit, body []b
 	var batch []byte
 	c.copyWorker.Do(func() { batch = statemachine.EncodeLargeCommit(tag, body) }, func() {
 		// A withdrawal, or a change of the leader or of the store, has failed the call otherwise.
-		if _, isOpen := c.proposals[tag]; isOpen {
+		if c.proposals.find(tag) != nil {
 			commit.isCopying = false
 			c.proposeCommands(batch, tag, tag)
 		}
@@ -60,12 +60,13 @@ func (c *callTable) proposeLargeCommit(tag uint64, commit *largeCommit, body []b
 
 // abandonLargeCommit ends the call of the commit with tag, and withdraws the commit unless it has started.
 func (c *callTable) abandonLargeCommit(tag uint64, err error) {
-	proposal := c.proposals[tag]
-	if proposal.large == nil || proposal.large.isCopying {
+	proposal := c.proposals.find(tag)
+	if proposal == nil || proposal.large == nil || proposal.large.isCopying {
 		c.failProposal(tag, err, err)
 		return
 	}
-	c.proposals[tag] = pendingProposal{deadline: noDeadline, onCommit: func(*wire.CommitReply, error) {}, large: proposal.large}
+	onCommit := proposal.onCommit
+	proposal.deadline, proposal.onCommit = noDeadline, func(*wire.CommitReply, error) {}
 	c.replica.Withdraw(tag)
-	proposal.onCommit(nil, err)
+	onCommit(nil, err)
 }
