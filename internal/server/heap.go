@@ -9,6 +9,9 @@ const (
 	heapCount
 )
 
+// heapArity keeps the heap shallow, since each level of a removal writes to another request, which is a cache miss.
+const heapArity = 8
+
 // requestHeap is a min-heap that can remove any request, because each request stores its index.
 // Every miss adds and removes one, for which container/heap makes four indirect calls on each level.
 type requestHeap struct {
@@ -45,12 +48,14 @@ func (h *requestHeap) peek() *Request {
 
 // fillGap moves the unused index gap up or down to where entry belongs, and stores entry there.
 func (h *requestHeap) fillGap(gap int, entry heapEntry) {
-	for parent := (gap - 1) / 2; gap > 0 && entry.priority < h.entries[parent].priority; gap, parent = parent, (parent-1)/2 {
+	for parent := (gap - 1) / heapArity; gap > 0 && entry.priority < h.entries[parent].priority; gap, parent = parent, (parent-1)/heapArity {
 		h.setEntry(gap, h.entries[parent])
 	}
-	for child := 2*gap + 1; child < len(h.entries); gap, child = child, 2*child+1 {
-		if child+1 < len(h.entries) && h.entries[child+1].priority < h.entries[child].priority {
-			child++
+	for child := heapArity*gap + 1; child < len(h.entries); gap, child = child, heapArity*child+1 {
+		for sibling, end := child+1, min(child+heapArity, len(h.entries)); sibling < end; sibling++ {
+			if h.entries[sibling].priority < h.entries[child].priority {
+				child = sibling
+			}
 		}
 		if entry.priority <= h.entries[child].priority {
 			break

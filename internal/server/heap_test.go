@@ -9,7 +9,7 @@ import (
 
 func TestRequestHeapPeeksTheLowestPriority(t *testing.T) {
 	random, h, priorities := rand.New(rand.NewPCG(1, 1)), requestHeap{slot: wideReadHeap}, map[*Request]uint64{}
-	requests := make([]Request, 50)
+	requests := make([]Request, 200)
 	for range 10_000 {
 		r := &requests[random.IntN(len(requests))]
 		if _, isQueued := priorities[r]; isQueued {
