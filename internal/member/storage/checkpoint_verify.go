@@ -74,6 +74,10 @@ func (v *Verifier) readUpTo(endOffset int64) error {
 	defer file.Close()
 	// A cached page would hide damage on the disk, and would cause memory pressure.
 	defer evictPages(file)
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		// Readahead would be evicted too, and read again by the next call.
+		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_RANDOM) // Advice may be refused.
+	}
 	if v.input.file = file; v.stream == nil {
 		evictPages(file)
 		v.stream, err = NewStreamReader(&v.input)
