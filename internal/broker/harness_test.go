@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/model/fingerprint"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
@@ -90,15 +91,17 @@ func (m *scriptedMember) commit(prefixes, pairs []string) uint64 {
 		editor.DeletePrefix(prefix)
 	}
 	var keys []string
+	var keyFingerprints []byte
 	for index := 0; index < len(pairs); index += 2 {
 		editor.Put(pairs[index], []byte(pairs[index+1]), version)
 		keys = append(keys, pairs[index])
+		keyFingerprints = fingerprint.Hasher(m.server.Store()).AppendKey(keyFingerprints, pairs[index])
 	}
 	content, _ := editor.Finish()
 	m.history = append(m.history, content)
 	var changes wire.Changes
 	if !m.omitsFingerprints {
-		server.DescribeChanges(&changes, m.server.Store(), version-1, version, keys, prefixes)
+		server.DescribeChanges(&changes, m.server.Store(), version-1, version, keyFingerprints, prefixes)
 	}
 	m.loop.Post(func() {
 		m.server.Advance(m.getSnapshot(version), version, &changes)

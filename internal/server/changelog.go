@@ -9,7 +9,6 @@ import (
 	"holloway.example/rootcast/internal/model/fingerprint"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
-	"holloway.example/rootcast/internal/platform/mutation"
 )
 
 const (
@@ -19,8 +18,6 @@ const (
 	minChangeBytes, minChangeRecords = 512 << 10, 16 << 10
 	// maxChangeBytes also bounds an announcement. It covers changeRetention at 600,000 keys a second.
 	maxChangeBytes, maxChangeRecords = 8 << 20, 256 << 10
-	// maxDescribedKeys bounds the hashing that one step of a member causes.
-	maxDescribedKeys = 128 << 10
 )
 
 // changeLog holds the fingerprints of recent writes, once for all subscribers. Each
@@ -111,20 +108,15 @@ func (l *changeLog) getChanges(version, headVersion uint64) wire.Changes {
 	}
 }
 
-// DescribeChanges returns the fingerprints of the keys and prefixes written between
-// two versions. It reuses the memory of changes.
-func DescribeChanges(changes *wire.Changes, store kv.StoreID, from, to uint64, keys, prefixes []string) {
-	*changes = wire.Changes{From: from, Keys: changes.Keys[:0], Directories: changes.Directories[:0]}
-	if len(keys)+len(prefixes) > maxDescribedKeys {
-		changes.From = to
+// DescribeChanges sets changes to the writes between two versions. It aliases keyFingerprints, which
+// is a result of fingerprint.Hasher.AppendKey, and reuses the memory of changes.Directories.
+func DescribeChanges(changes *wire.Changes, store kv.StoreID, from, to uint64, keyFingerprints []byte, prefixes []string) {
+	*changes = wire.Changes{From: to, Directories: changes.Directories[:0]}
+	if len(keyFingerprints)/fingerprint.Size+len(prefixes) > fingerprint.MaxStepCount {
 		return
 	}
+	changes.From, changes.Keys = from, keyFingerprints
 	hasher := fingerprint.Hasher(store)
-	for _, key := range keys {
-		if keyFingerprint := hasher.HashString(key); !mutation.Enabled(mutation.DropFingerprint) || keyFingerprint%4 != 0 {
-			changes.Keys = binary.LittleEndian.AppendUint32(changes.Keys, keyFingerprint)
-		}
-	}
 	for _, prefix := range prefixes {
 		directoryFingerprint, hasDirectory := hasher.HashPrefix(prefix)
 		if !hasDirectory {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"holloway.example/rootcast/internal/model/fingerprint"
 	"holloway.example/rootcast/internal/model/wire"
 )
 
@@ -51,5 +52,21 @@ func TestChangeLogFollowsTheWriteRate(t *testing.T) {
 	}
 	if addVersions(100_000, 30); len(log.keys.storage) > 2*minChangeBytes {
 		t.Errorf("storage has %d bytes after the rate has fallen, expected at most %d", len(log.keys.storage), 2*minChangeBytes)
+	}
+}
+
+func TestStepWithOmittedFingerprintsInvalidatesEverything(t *testing.T) {
+	var keyFingerprints []byte
+	for keyCount := 1; keyCount < fingerprint.MaxStepCount+10; keyCount++ {
+		keyFingerprints = fingerprint.Hasher(1).AppendKey(keyFingerprints, "key")
+		var changes wire.Changes
+		DescribeChanges(&changes, 1, 10, 20, keyFingerprints, nil)
+		expectedFrom, expectedBytes := uint64(10), keyCount*wire.FingerprintBytes
+		if keyCount > fingerprint.MaxStepCount {
+			expectedFrom, expectedBytes = 20, 0
+		}
+		if changes.From != expectedFrom || len(changes.Keys) != expectedBytes {
+			t.Fatalf("%d keys gave %d bytes from version %d, expected %d from %d", keyCount, len(changes.Keys), changes.From, expectedBytes, expectedFrom)
+		}
 	}
 }

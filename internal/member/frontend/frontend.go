@@ -103,7 +103,7 @@ func (s *Frontend) handleUpdate(update *statemachine.Update) {
 	if update.IsReset {
 		from = update.Version
 	}
-	server.DescribeChanges(&s.changes, update.Store, from, update.Version, update.Keys, update.Prefixes)
+	server.DescribeChanges(&s.changes, update.Store, from, update.Version, update.KeyFingerprints, update.Prefixes)
 	s.server.Head.Timelines = update.Timelines
 	s.server.SetPolicy(update.Policy)
 	s.publishHead()

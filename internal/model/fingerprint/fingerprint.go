@@ -4,10 +4,17 @@ package fingerprint
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 
 	"github.com/zeebo/xxh3"
 )
+
+// Size is wire.FingerprintBytes.
+const Size = 4
+
+// MaxStepCount bounds the fingerprints of one step between snapshots. A step with more invalidates every cached entry.
+const MaxStepCount = 128 << 10
 
 // Hasher is the seed of a store's fingerprints: its store ID.
 type Hasher uint64
@@ -17,6 +24,14 @@ func (h Hasher) HashKey(key []byte) uint32 { return uint32(xxh3.HashSeed(key, ui
 
 // HashString is HashKey for a string.
 func (h Hasher) HashString(key string) uint32 { return uint32(xxh3.HashStringSeed(key, uint64(h))) }
+
+// AppendKey appends the fingerprint of key to those of a step, unless they already exceed MaxStepCount.
+func (h Hasher) AppendKey(fingerprints []byte, key string) []byte {
+	if len(fingerprints) > MaxStepCount*Size {
+		return fingerprints
+	}
+	return binary.LittleEndian.AppendUint32(fingerprints, h.HashString(key))
+}
 
 // EnterDirectory returns the Hasher for the directories within the one called name, which has no "/". Its low 32 bits are that directory's fingerprint.
 func (h Hasher) EnterDirectory(name []byte) Hasher { return Hasher(xxh3.HashSeed(name, uint64(h))) }

@@ -3,8 +3,10 @@ package statemachine
 import (
 	"cmp"
 
+	"holloway.example/rootcast/internal/model/fingerprint"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/mutation"
 	"holloway.example/rootcast/internal/state/txn"
 )
 
@@ -73,7 +75,16 @@ func (m *Machine) commitWrites(writes []txn.Write, body []byte) {
 		if next := &writes[index]; next.Kind == txn.WriteDeletePrefix {
 			m.pending.Prefixes = append(m.pending.Prefixes, next.Key)
 		} else {
-			m.pending.Keys = append(m.pending.Keys, next.Key)
+			m.addWrittenKey(next.Key)
 		}
+	}
+}
+
+// addWrittenKey hashes key while it is in this core's cache. Each frontend would otherwise load and hash it again.
+func (m *Machine) addWrittenKey(key string) {
+	update, hasher := m.pending, fingerprint.Hasher(m.store)
+	update.Keys = append(update.Keys, key)
+	if !mutation.Enabled(mutation.DropFingerprint) || hasher.HashString(key)%4 != 0 {
+		update.KeyFingerprints = hasher.AppendKey(update.KeyFingerprints, key)
 	}
 }

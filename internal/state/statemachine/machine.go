@@ -258,6 +258,7 @@ func (m *Machine) StartPublish() (finish func() *Update) {
 	m.pending = &Update{
 		PreviousVersion: m.version,
 		Keys:            make([]string, 0, len(update.Keys)*5/4),
+		KeyFingerprints: make([]byte, 0, len(update.KeyFingerprints)*5/4),
 		Commits:         make([]CommitEvent, 0, len(update.Commits)*5/4),
 		writes:          update.writes.NewSuccessor(),
 	}

@@ -12,6 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"holloway.example/rootcast/internal/model/fingerprint"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
@@ -274,6 +275,11 @@ func (s *scenario) checkUpdate(t *rapid.T, update *Update) {
 			delete(s.arrivalReplies, event.Tag)
 		}
 	}
+	var keyFingerprints []byte
+	for _, key := range update.Keys {
+		keyFingerprints = fingerprint.Hasher(update.Store).AppendKey(keyFingerprints, key)
+	}
+	requireEqual(t, "fingerprints of the keys", string(update.KeyFingerprints), string(keyFingerprints))
 	before, after := s.model.snapshots[update.PreviousVersion], s.model.snapshots[update.Version]
 	requireEqual(t, "keys", readKeys(update.Tree), after)
 	for _, key := range slices.Concat(slices.Collect(maps.Keys(before)), slices.Collect(maps.Keys(after))) {

@@ -42,6 +42,8 @@ type Update struct {
 	// Keys and Prefixes were written or deleted since PreviousVersion. They may repeat, and alias log entries.
 	Keys     []string
 	Prefixes []string
+	// KeyFingerprints is the result of fingerprint.Hasher.AppendKey for Keys. It is arbitrary if IsReset.
+	KeyFingerprints []byte
 	// Commits, Barriers and Renewals are in log order.
 	Commits  []CommitEvent
 	Barriers []BarrierEvent
