@@ -25,13 +25,26 @@ type Verifier struct {
 type offsetReader struct {
 	file   vfs.File
 	offset int64
+	// unread is the part of pages that starts at offset.
+	pages, unread []byte
 }
 
 // Read implements io.Reader.
 func (r *offsetReader) Read(buffer []byte) (int, error) {
-	count, err := r.file.ReadAt(buffer, r.offset)
-	r.offset += int64(count)
-	return count, err
+	if len(r.unread) == 0 {
+		if r.pages == nil {
+			r.pages = allocatePages(syncStepBytes)
+		}
+		skippedBytes := int(r.offset % pageBytes)
+		count, err := readDirectly(r.file, r.pages, r.offset-int64(skippedBytes))
+		if count <= skippedBytes {
+			return 0, err
+		}
+		r.unread = r.pages[skippedBytes:count]
+	}
+	count := copy(buffer, r.unread)
+	r.offset, r.unread = r.offset+int64(count), r.unread[count:]
+	return count, nil
 }
 
 // VerifySizes returns the errors of the files that are newly missing, or have another size.
@@ -72,13 +85,9 @@ func (v *Verifier) readUpTo(endOffset int64) error {
 		return err
 	}
 	defer file.Close()
-	// A cached page would hide damage on the disk, and would cause memory pressure.
+	// Without direct I/O, a cached page would hide damage on the disk, and would cause memory pressure.
 	defer evictPages(file)
-	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		// Readahead would be evicted too, and read again by the next call.
-		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_RANDOM) // Advice may be refused.
-	}
-	if v.input.file = file; v.stream == nil {
+	if v.input.file, v.input.unread = file, nil; v.stream == nil {
 		evictPages(file)
 		v.stream, err = NewStreamReader(&v.input)
 	}

@@ -103,6 +103,19 @@ func evictPages(file vfs.File) {
 	}
 }
 
+// readDirectly is file.ReadAt for whole pages. It bypasses the page cache and its readahead, unless the file system refuses that.
+func readDirectly(file vfs.File, pages []byte, offset int64) (int, error) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		if _, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT); err == nil {
+			if byteCount, err := file.ReadAt(pages, offset); !errors.Is(err, unix.EINVAL) {
+				return byteCount, err
+			}
+			_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, 0) // Clearing the flag cannot fail.
+		}
+	}
+	return file.ReadAt(pages, offset)
+}
+
 // PendingAppend is Store.Append in two steps, between which the caller may perform the write without blocking.
 type PendingAppend struct {
 	Store      *Store
