@@ -18,6 +18,7 @@ import (
 )
 
 // minCommitTimeout is the least timeout of a forwarded commit. It covers a client's first three attempts.
+// The first broker adds it to the timeout of a client's commit, so a relay knows how long that attempt waits.
 const minCommitTimeout = 15 * time.Second
 
 // maxHedgeableBytes bounds the copies of bodies that are kept for hedges, which the server's memory budget omits.
@@ -26,16 +27,20 @@ const maxHedgeableBytes = 1 << 20
 // hedgeOutcomeTimeout is how long the refusal of a hedged commit's first call waits for the hedge's result.
 const hedgeOutcomeTimeout = 500 * time.Millisecond
 
-// maxQueueTime bounds the wait of an unmerged commit for the window. So a store that is overloaded executes commits
-// whose callers still wait, and a client gets the refusal before its first attempt times out.
-const maxQueueTime = 1500 * time.Millisecond
+// computeMaxQueueTime bounds the wait of an unmerged commit for the window, given its forwarded timeout. So an overloaded store executes
+// commits whose callers still wait, and a client gets the refusal before its attempt times out. Each such retry has twice
+// the timeout, so a long queue refuses new commits and serves the old ones. See journal/overload-0.10.0.md.
+func computeMaxQueueTime(timeout time.Duration) time.Duration {
+	// A leaf of release 0.9.0 adds nothing to the timeout, so its commits count as first attempts.
+	const firstAttemptTimeout = 2 * time.Second
+	return max(timeout-minCommitTimeout, firstAttemptTimeout) / 4 * 3
+}
 
 // A commit costs one more unit of the window for each commitUnitBytes.
 const commitUnitBytes = 1 << 10
 
 var (
 	errUselessHedge = kv.Errorf(kv.CodeUnavailable, "the relay takes no hedged commit while its own commits are late")
-	errQueueTimeout = kv.Errorf(kv.CodeUnavailable, "the commit waited over %s at a broker behind others, and was not sent: the store is overloaded", maxQueueTime)
 	errHedged       = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was sent through two relays, and one did not report its outcome")
 )
 
@@ -120,10 +125,13 @@ func (t *commitTable) PaceCommit(r *server.Request, message *wire.Commit, forwar
 	if cost.mergedBytes > 0 {
 		isFull = cost.burstWindow.IsFull()
 	}
+	if r.IsFromClient() {
+		message.Timeout += minCommitTimeout
+	}
 	switch {
 	case r.IsHedge() && (isFull || t.hedgeGate.IsLate(t.loop.TurnTime())):
 		r.Fail(errUselessHedge)
-	case cost.unitCount > 0 && isFull:
+	case cost.unitCount > 0 && isFull && (cost.mergedBytes > 0 || t.findOpenCall(message, hashBody(message)) == nil):
 		message.Body = bytes.Clone(message.Body) // It aliases the connection's read buffer.
 		r.ChargeCommitBody()
 		t.pacedCount++
@@ -132,14 +140,8 @@ func (t *commitTable) PaceCommit(r *server.Request, message *wire.Commit, forwar
 			return
 		}
 		user, key := wire.ScanCommit(message.Body)
-		lastSendTime := t.loop.TurnTime() + maxQueueTime
-		t.window.Queue.Push(cmp.Or(r.GetRestrictedUser(), user), key, cost.unitCount, r.Postpone(func() {
-			if t.loop.TurnTime() > lastSendTime {
-				r.Fail(errQueueTimeout)
-			} else {
-				t.forwardUnlessRefused(r, message, forward)
-			}
-		}))
+		resume := r.PostponeWithTimeout(computeMaxQueueTime(message.Timeout), func() { t.forwardUnlessRefused(r, message, forward) })
+		t.window.Queue.Push(cmp.Or(r.GetRestrictedUser(), user), key, cost.unitCount, resume)
 	case cost.unitCount > 0:
 		t.forwardUnlessRefused(r, message, forward)
 	default:
@@ -199,12 +201,8 @@ func (t *commitTable) finishAttempt(attempt commitAttempt, reply *wire.CommitRep
 // can lose the earlier attempt, such as a closed link or a new leader, also fails that call.
 func (t *commitTable) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) (withdraw func()) {
 	attempt := t.startAttempt(message.Body, done)
-	// The body contains the commit's random ID, and is the same in every attempt.
-	bodyHash, selected := xxh3.Hash128(message.Body), t.selectCommitLink(len(message.Body))
-	if len(message.BodySuffix) > 0 {
-		bodyHash.Lo ^= xxh3.Hash(message.BodySuffix)
-	}
-	if open := t.commits[bodyHash]; open != nil && open.link == selected {
+	bodyHash, selected := hashBody(message), t.selectCommitLink(len(message.Body))
+	if open := t.findOpenCall(message, bodyHash); open != nil {
 		superseded := open.commitAttempt
 		open.commitAttempt = attempt
 		t.finishAttempt(superseded, nil, server.ErrRetried)
@@ -234,6 +232,23 @@ func (t *commitTable) Commit(message *wire.Commit, done func(*wire.CommitReply, 
 		forwarded.withdraw = forwarded.buildWithdrawal()
 	}
 	return forwarded.withdraw
+}
+
+// hashBody identifies a commit. The body contains its random ID, and is the same in every attempt.
+func hashBody(message *wire.Commit) xxh3.Uint128 {
+	bodyHash := xxh3.Hash128(message.Body)
+	if len(message.BodySuffix) > 0 {
+		bodyHash.Lo ^= xxh3.Hash(message.BodySuffix)
+	}
+	return bodyHash
+}
+
+// findOpenCall returns the call that message would take over, or nil. Such a retry sends nothing, so it waits for no window.
+func (t *commitTable) findOpenCall(message *wire.Commit, bodyHash xxh3.Uint128) *forwardedCommit {
+	if open := t.commits[bodyHash]; open != nil && open.link == t.selectCommitLink(len(message.Body)) {
+		return open
+	}
+	return nil
 }
 
 // selectCommitLink returns nil without a parent.

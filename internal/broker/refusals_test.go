@@ -2,6 +2,7 @@ package broker_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,21 +50,53 @@ func TestMemberThatRefusesCommitsGetsOnlyProbes(t *testing.T) {
 	}
 }
 
-func TestCommitThatWaitsTooLongIsRefusedUnsent(t *testing.T) {
-	w, member, c := startPacedRelay(t)
-	var lateID, expiringID uint64
-	for index := range minCommitWindow + 2 {
-		commit := makeCommit(index)
-		if commit.Timeout = time.Minute; index > minCommitWindow {
-			commit.Timeout = time.Second
+func TestCommitWaitsForThreeQuartersOfItsTimeout(t *testing.T) {
+	for _, address := range []string{"relay", "leaf"} {
+		w, member, direct := startPacedRelay(t)
+		w.startBroker("leaf", broker.Config{Role: role.Leaf}, "relay")
+		w.Run(time.Second)
+		c := w.connect(address)
+		sendCommit := func(timeout time.Duration) uint64 {
+			commit := makeCommit(int(c.lastID))
+			commit.Timeout = timeout
+			return c.send(commit)
 		}
-		lateID, expiringID = expiringID, c.send(commit)
+		expectRefusal := func(id uint64, isExpected bool) {
+			t.Helper()
+			if isRefused := c.frames[id] != nil && errors.Is(c.receive(id, new(wire.CommitReply)), kv.ErrUnavailable); isRefused != isExpected {
+				t.Errorf("at the %s, the refusal of commit %d is %t after %s, expected %t", address, id, isRefused, w.Now(), isExpected)
+			}
+		}
+		for index := range minCommitWindow {
+			direct.send(makeCommit(1000 + index))
+		}
+		w.Run(time.Millisecond)
+		shortID, firstID, secondID, thirdID := sendCommit(time.Second), sendCommit(2*time.Second), sendCommit(4*time.Second), sendCommit(8*time.Second)
+		w.Run(1600 * time.Millisecond)
+		expectRefusal(shortID, address == "relay") // A leaf cannot know the outcome after 1 s.
+		expectRefusal(firstID, true)
+		expectRefusal(secondID, false)
+		w.Run(1500 * time.Millisecond)
+		expectRefusal(secondID, true)
+		w.answerCommit(member, &wire.CommitReply{Version: 1}, nil)
+		w.Run(4 * time.Second)
+		expectRefusal(thirdID, false)
+		if forwarded := member.commitBodies[minCommitWindow:]; !slices.Equal(forwarded, []string{string(makeCommit(int(thirdID) - 1).Body)}) {
+			t.Errorf("at the %s, the queued commits %q were forwarded, expected only the last", address, forwarded)
+		}
 	}
-	w.Run(2 * time.Second)
+}
+
+func TestRetryOfForwardedCommitPassesTheQueue(t *testing.T) {
+	w, member, c := startPacedRelay(t)
+	for index := range 3 * minCommitWindow {
+		c.send(makeCommit(index))
+	}
+	w.Run(time.Second)
+	retryID := c.send(makeCommit(minCommitWindow - 1))
+	w.Run(windowTestDelay)
 	w.answerCommit(member, &wire.CommitReply{Version: 1}, nil)
-	for _, id := range []uint64{lateID, expiringID} {
-		if err := c.receive(id, new(wire.CommitReply)); !errors.Is(err, kv.ErrUnavailable) || member.commitCount != minCommitWindow {
-			t.Errorf("commit %d got %v after %d were forwarded, expected kv.ErrUnavailable after %d", id, err, member.commitCount, minCommitWindow)
-		}
+	if err := c.receive(retryID, new(wire.CommitReply)); err != nil {
+		t.Errorf("the retry got %v, expected the outcome of the first attempt", err)
 	}
 }

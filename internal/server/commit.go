@@ -81,6 +81,9 @@ func (c *committer) submitCommit(r *Request, message *wire.Commit) {
 	}
 }
 
+// IsFromClient reports whether this server is the first that the request has reached, and did not create it.
+func (r *Request) IsFromClient() bool { return r.receiveReply == nil && !r.connection.isBroker() }
+
 func (r *Request) finishCommit(reply *wire.CommitReply, err error) {
 	r.withdraw = nil
 	r.Release()

@@ -2,6 +2,7 @@ package server
 
 import (
 	"math"
+	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -178,6 +179,23 @@ func (r *Request) Postpone(resume func()) func() {
 			resume()
 		}
 	}
+}
+
+// PostponeWithTimeout is Postpone, but r expires if it has waited for timeout.
+func (r *Request) PostponeWithTimeout(timeout time.Duration, resume func()) func() {
+	deadline := r.deadline
+	r.setDeadline(min(deadline, r.table.loop.TurnTime()+timeout))
+	return r.Postpone(func() {
+		r.setDeadline(deadline)
+		resume()
+	})
+}
+
+func (r *Request) setDeadline(deadline time.Duration) {
+	r.deadline = deadline
+	r.table.deadlines.remove(r)
+	r.table.deadlines.add(r, uint64(deadline))
+	r.table.armTimer(deadline, r.table.loop.TurnTime())
 }
 
 // Release drops a reference. After the last one, r is valid only until the current callback of the loop returns.
