@@ -175,3 +175,38 @@ func TestExpiryCreditCountsTheKeysOfLargeLeases(t *testing.T) {
 		requireEqual(t, "expired leases", d.applyBatch(2*time.Minute, AppendCommit(nil, 1, body)).ExpiredCount/keyCount, expected)
 	}
 }
+
+// Each range deletion passes every deleted prefix with a search from the root.
+func TestSeeksCountAsVisits(t *testing.T) {
+	const prefixCount = 200
+	puts, deletions := repeatOperation(buildPut("1/k", ""), prefixCount), repeatOperation(buildPrefixDeletion("1/k"), prefixCount)
+	for index := range puts {
+		puts[index].Key, deletions[index].Key = puts[index].Key+"/a", deletions[index].Key+"/"
+	}
+	for _, variant := range []struct {
+		level      FeatureLevel
+		rangeCount int
+		expected   kv.Code
+	}{{NewestLevel, 80, kv.CodeOK}, {NewestLevel, 90, kv.CodeTooLarge}, {LevelCapacity, 90, kv.CodeOK}} {
+		d := newCostDriver(variant.level)
+		d.commitOperations(puts...)
+		ranges := repeatOperation(kv.Operation{Kind: kv.OperationDeleteRange, Key: "1/a", Value: []byte("1/z")}, variant.rangeCount)
+		requireEqual(t, fmt.Sprintf("result of %+v", variant), d.commitUnpublished(d.index, 1, slices.Concat(deletions, ranges)...), variant.expected)
+	}
+}
+
+// The range needs a write for each of its 3,000 keys, which take 9 ms. Its visits alone take 0.3 ms.
+func TestCoveringWritesUseTheRangeAllowance(t *testing.T) {
+	d := newCostDriver(NewestLevel)
+	start := "1/" + strings.Repeat("a", 30)
+	puts := make([]kv.Operation, 3000)
+	for index := range puts {
+		puts[index] = buildPut(start[:len(start)-index/100]+string([]byte{byte('b' + index%100)}), "")
+	}
+	d.commitOperations(puts...)
+	d.commitOperations(buildPut("1/0", "text"))
+	commit := []kv.Operation{{Kind: kv.OperationDeleteRange, Key: start + "a", Value: []byte("2")}, {Kind: kv.OperationAdd, Key: "1/0"}}
+	for _, expected := range []kv.Code{kv.CodeInvalidArgument, kv.CodeInvalidArgument, kv.CodeInvalidArgument, kv.CodeOverloaded} {
+		requireEqual(t, "result", d.commitUnpublished(d.index, 0, commit...), expected)
+	}
+}

@@ -35,6 +35,9 @@ const (
 	freeCopiedBytes                     = 2 << 10
 )
 
+// scannedKeysPerSeek visits take about as long as the lookup of one key.
+const scannedKeysPerSeek = int(timePerKey / timePerScannedKey)
+
 // One build rewrites a chunk once for all appends of an entry, so that many commits can extend one value cheaply. But a quota or
 // a scan can force a build after any commit, so a commit is spared only maxSharedRewrites values that its entry has written.
 const maxSharedRewrites = 2
@@ -59,9 +62,13 @@ type commitBudget struct {
 	total Cost
 	// rangeCost is that of moves, copies, range deletions and prefix conditions, by the rules of replicated.LevelCapacity.
 	rangeCost Cost
+	// unlimitedRangeCost is the other work of those operations. It uses the allowance of a commit whose rangeCost is not free.
+	unlimitedRangeCost Cost
 	// coveringCount counts the writes of range deletions, unless countsCoveringAsMoved puts them in rangeCost.
 	coveringCount         int
 	countsCoveringAsMoved bool
+	// limitsSeeks puts the seeks of listings in rangeCost.
+	limitsSeeks bool
 	// pacedTime is the part of total for which the leader has made the commit wait.
 	pacedTime time.Duration
 	// maxRewrittenBytes, unless it is zero, bounds rewrittenBytes.
@@ -125,7 +132,18 @@ func (b *commitBudget) addRangeCost(cost Cost) error {
 // addScan is addRangeCost for the visit of key.
 func (b *commitBudget) addScan(key string) error {
 	b.total.ScannedCount += len(key) / scannedBytesPerKey
+	b.unlimitedRangeCost.ScannedCount += len(key) / scannedBytesPerKey
 	return b.addRangeCost(Cost{ScannedCount: 1})
+}
+
+// addSeek counts the search from the tree's root with which a listing passes a prefix that its commit has deleted.
+func (b *commitBudget) addSeek() error {
+	cost := Cost{ScannedCount: scannedKeysPerSeek}
+	if b.limitsSeeks {
+		return b.addRangeCost(cost)
+	}
+	b.total = b.total.Add(cost)
+	return nil
 }
 
 // addCoveringWrite is addCost for one write of a range deletion, which covers any number of keys from firstKey on.
@@ -133,9 +151,9 @@ func (b *commitBudget) addCoveringWrite(firstKey string) error {
 	if b.countsCoveringAsMoved {
 		return cmp.Or(b.addRangeCost(Cost{KeyCount: 1}), b.addCost(Cost{CopiedBytes: len(firstKey)}))
 	}
-	b.coveringCount++
-	return cmp.Or(kv.CheckLimit("count of the prefixes that cover the commit's ranges", b.coveringCount, kv.MaxCommitOperations),
-		b.addCost(Cost{KeyCount: 1, CopiedBytes: len(firstKey)}))
+	cost := Cost{KeyCount: 1, CopiedBytes: len(firstKey)}
+	b.coveringCount, b.unlimitedRangeCost = b.coveringCount+1, b.unlimitedRangeCost.Add(cost)
+	return cmp.Or(kv.CheckLimit("count of the prefixes that cover the commit's ranges", b.coveringCount, kv.MaxCommitOperations), b.addCost(cost))
 }
 
 // addRewrite is addCost for the nodes that an append replaces in a value of version.
@@ -184,7 +202,7 @@ func (k *Keyspace) StartCommit(context replicated.Context, user uint32, request 
 	}
 	if context.Level >= replicated.LevelIntegrity {
 		budget.isThrottled = budget.isThrottled && (rangeDebt > maxRangeDebt || k.rangeDebts.userTimes[user] > 0)
-		budget.maxRewrittenBytes = k.GetMaxRewrittenBytes()
+		budget.maxRewrittenBytes, budget.limitsSeeks = k.GetMaxRewrittenBytes(), true
 		budget.isEntryFull = k.entry.copiedBytes >= budget.maxRewrittenBytes/2
 		if maxTime := k.backlog.computeMaxTime(user); maxTime != noTimeLimit {
 			budget.maxTime = maxTime
@@ -209,9 +227,13 @@ func (k *Keyspace) GetMaxRevokedCount() (keyCount int, isLimited bool) {
 func (k *Keyspace) EndCommit(context replicated.Context, isApplied bool) Cost {
 	budget := &k.writeSet.budget
 	if !budget.isThrottled && !budget.rangeCost.fitsWithin(freeRangeCost) {
-		k.directories.rangeWorkEnd = max(k.directories.rangeWorkEnd, context.LogTime) + rangeWorkShare*budget.rangeCost.EstimateTime()
+		rangeTime := budget.rangeCost.EstimateTime()
 		if context.Level >= replicated.LevelIntegrity {
-			k.rangeDebts.addCharge(charge{uint64(k.directories.rangeWorkEnd), budget.user, budget.rangeCost.EstimateTime()})
+			rangeTime += budget.unlimitedRangeCost.EstimateTime()
+		}
+		k.directories.rangeWorkEnd = max(k.directories.rangeWorkEnd, context.LogTime) + rangeWorkShare*rangeTime
+		if context.Level >= replicated.LevelIntegrity {
+			k.rangeDebts.addCharge(charge{uint64(k.directories.rangeWorkEnd), budget.user, rangeTime})
 		}
 	}
 	if !isApplied {

@@ -134,12 +134,19 @@ func (s *WriteSet) evaluateRangeDeletion(start, end string) {
 
 // findPrefixWithin returns the shortest prefix of key, which is in [start, end), whose keys are all in that range.
 func findPrefixWithin(key, start, end string) (prefix string, isFound bool) {
-	for size := 1; size <= len(key); size++ {
-		if prefix := key[:size]; prefix >= start && !strings.HasPrefix(end, prefix) {
-			return prefix, true
-		}
+	// A prefix is not below start once it includes all of start or their first difference. It must also differ from end.
+	size := max(min(measureCommonPrefix(key, start)+1, len(start)), measureCommonPrefix(key, end)+1)
+	if size > len(key) {
+		return "", false
 	}
-	return "", false
+	return key[:size], true
+}
+
+func measureCommonPrefix(a, b string) (size int) {
+	for size < min(len(a), len(b)) && a[size] == b[size] {
+		size++
+	}
+	return size
 }
 
 // computePrefixEnd is kv.PrefixEnd for a prefix that has a byte below 0xff.
@@ -197,6 +204,9 @@ func (s *WriteSet) listUnwrittenKeys(start, end string, limit int) (keys []liste
 			}
 			return s.addScan(key) && cursor == "" && len(keys) < limit
 		})
+		if cursor != "" && s.Err == nil {
+			s.Err = s.budget.addSeek()
+		}
 	}
 	return keys
 }
