@@ -88,6 +88,17 @@ func (c *Entries) InvalidateDirectory(directoryFingerprint uint32) {
 	c.probation.invalidateDirectory(directoryFingerprint)
 }
 
+// GetPosition returns an argument for MayHaveDroppedSince.
+func (c *Entries) GetPosition() uint64 { return c.main.end }
+
+// MayHaveDroppedSince is false only if no Reset, and no InvalidateDirectory that covers key, has followed the GetPosition that returned position.
+func (c *Entries) MayHaveDroppedSince(position uint64, key []byte) bool {
+	ring := &c.main
+	// An empty ring records no deletion, and an overflow restarts the positions.
+	return position <= ring.validFrom || position > ring.end ||
+		position <= ring.deletions.lastPosition && position <= ring.deletions.findLastDeletion(c.hasher, key, ring.validFrom)
+}
+
 // Lookup sets items to those of the cached keys, and appends the indexes of the others to missing.
 // The items' Data aliases the cache, and is valid until the next Lookup or PutMissing.
 func (c *Entries) Lookup(keys [][]byte, items []kv.Item, missing []int) []int {

@@ -25,6 +25,8 @@ type Counters struct {
 	// Each missed key or node is either fetched from the parent, or coalesced with a fetch in flight.
 	FetchedKeys, CoalescedKeys   uint64
 	FetchedNodes, CoalescedNodes uint64
+	// StripedKeys counts the FetchedKeys that a member other than the parent has supplied.
+	StripedKeys uint64
 	// MissedReads counts the reads that asked the parent for keys, and PacedReads their waits for the send window.
 	MissedReads, PacedReads uint64
 }
@@ -44,10 +46,13 @@ type Entries struct {
 	freeFetches  server.FreeList[keyFetch]
 	lastKeyFetch uint64
 	contended    contendedKeys
+	// stripeCount is the number of striped fetches in flight.
+	stripeCount int
 	// The remaining fields are scratch space.
-	read      wire.Read
-	readReply wire.ReadReply
-	lookup    *server.Lookup
+	read        wire.Read
+	readReply   wire.ReadReply
+	lookup      *server.Lookup
+	currentKeys [][]byte
 }
 
 // NewEntries returns an Entries on which SetCache must be called first.
@@ -63,10 +68,14 @@ func (e *Entries) SetCache(entries *cache.Entries) {
 
 // keyFetch is a read in flight to the parent, with the reads that rely on it.
 type keyFetch struct {
-	table      *Entries
-	parent     *upstream.Link // may be nil
-	sequence   uint64
-	minVersion uint64
+	table  *Entries
+	parent *upstream.Link // a standby if the fetch is striped; may be nil
+	stripe stripe
+	// isCounted is set from Link.StartFetch, at requestTime, until the reply.
+	isCounted   bool
+	requestTime time.Duration
+	sequence    uint64
+	minVersion  uint64
 	// keys belongs to the read that started the fetch. fingerprints has one for each.
 	keys         [][]byte
 	fingerprints []uint32
@@ -118,6 +127,7 @@ func (e *Entries) Invalidate(announce *wire.Announce) {
 		e.Cache.Reset(e.getHasher())
 	default:
 		e.Cache.InvalidateKeys(changes.Keys)
+		e.releaseChangedKeys(changes.Keys)
 		for rest := changes.Directories; len(rest) >= wire.FingerprintBytes; rest = rest[wire.FingerprintBytes:] {
 			e.Cache.InvalidateDirectory(binary.LittleEndian.Uint32(rest))
 		}
@@ -129,12 +139,23 @@ func (e *Entries) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []in
 	return e.Cache.Lookup(keys, items, missing)
 }
 
+// fetchRoute says where the keys of a fetch may come from.
+type fetchRoute uint8
+
+const (
+	routeExclusive fetchRoute = iota // one reply of the parent
+	routeShared                      // also other fetches in flight
+	// The remaining routes are for a fetch at the head, which may also be striped.
+	routeAboveMinWindow
+	routeQueued
+)
+
 // fetchKeys obtains keys for r at minVersion or later, so the caller looks them up again.
-// If mayShare, it may rely on fetches in flight, and then has no reply to pass to done.
+// Unless route is routeExclusive, it may rely on fetches in flight, and then has no reply to pass to done.
 // A reply is for keys, or for readKeys, of which keys is a subsequence. Both must stay valid until done is called.
 // The fetches of one batch of events leave in one write. sentCount is the number of keys that it has asked for.
-func (e *Entries) fetchKeys(r *server.Request, keys, readKeys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error)) (sentCount int) {
-	fetch, hasher := e.freeFetches.Take(e.allocateFetch), e.getHasher()
+func (e *Entries) fetchKeys(r *server.Request, keys, readKeys [][]byte, minVersion uint64, route fetchRoute, done func(*wire.ReadReply, error)) (sentCount int) {
+	fetch, hasher, mayShare := e.freeFetches.Take(e.allocateFetch), e.getHasher(), route != routeExclusive
 	fetch.keys, fetch.minVersion, fetch.fingerprints = keys, minVersion, slices.Grow(fetch.fingerprints, len(keys))
 	for _, key := range keys {
 		fetch.fingerprints = append(fetch.fingerprints, hasher.HashKey(key))
@@ -156,10 +177,15 @@ func (e *Entries) fetchKeys(r *server.Request, keys, readKeys [][]byte, minVersi
 	for _, keyFingerprint := range fetch.fingerprints {
 		e.keyFetches.set(keyFingerprint, fetch)
 	}
-	if err := fetch.sendRequest(); err != nil {
+	link := e.upstream.Parent()
+	if route >= routeAboveMinWindow {
+		link = e.upstream.SelectFetchLink(sentCount, route == routeQueued)
+	}
+	fetch.sendTime = e.loop.TurnTime()
+	if err := fetch.sendRequest(link); err != nil {
 		fetch.finish(nil, err)
 	} else if len(readKeys) <= upstream.MaxHedgedKeys {
-		fetch.hedger, fetch.sendTime = e.upstream.FetchHedger, e.loop.TurnTime()
+		fetch.hedger = e.upstream.FetchHedger
 		if minVersion > e.head.Version() {
 			fetch.hedger = e.upstream.PullHedger
 		}
@@ -168,15 +194,21 @@ func (e *Entries) fetchKeys(r *server.Request, keys, readKeys [][]byte, minVersi
 	return sentCount
 }
 
-func (f *keyFetch) sendRequest() error {
+func (f *keyFetch) sendRequest(link *upstream.Link) error {
 	e := f.table
-	f.parent = e.upstream.Parent()
+	f.parent = link
 	e.read = wire.Read{Timeout: upstream.SharedRequestTimeout, Freshness: wire.Freshness{Version: f.minVersion}, Keys: f.keys}
 	err := f.parent.StartCall(&e.read, f.onReply)
 	e.read.Keys = nil
 	// A wide fetch may wait in the parent, so its latency says nothing about the link.
 	if err == nil && f.minVersion <= e.head.Version() && !f.isWide() {
 		f.parent.SampleFetch()
+		f.parent.StartFetch(len(f.keys))
+		f.isCounted, f.requestTime = true, e.loop.TurnTime()
+	}
+	if err == nil && link != e.upstream.Parent() {
+		f.stripe = stripe{e.Cache, e.Cache.GetPosition()}
+		e.stripeCount++
 	}
 	return err
 }
@@ -192,26 +224,36 @@ func (f *keyFetch) isAwaited() bool { return f.done != nil && !f.request.IsFinis
 func (f *keyFetch) resendRequest(cause error) {
 	if parent := f.table.upstream.Parent(); parent != nil && parent.Store() == f.parent.Store() && f.hasWaitingRequest() {
 		f.minVersion = max(f.minVersion, f.table.head.Version())
-		cause = f.sendRequest()
+		cause = f.sendRequest(parent)
 	}
 	if cause != nil {
 		f.finish(nil, cause)
 	}
 }
 
+func (f *keyFetch) deferResend(cause error) { f.table.loop.Defer(func() { f.resendRequest(cause) }) }
+
 // handleReply is a ReplyHandler. It decodes into scratch space, since replies are not handled recursively.
 func (f *keyFetch) handleReply(messageType wire.Type, body []byte, err error) {
-	if err != nil && f.parent.IsClosed() {
-		cause := err // Capturing err would allocate it for every reply.
-		f.table.loop.Defer(func() { f.resendRequest(cause) })
-		return
-	}
-	if err != nil {
-		f.finish(nil, err)
-		return
+	if f.isCounted {
+		f.isCounted = false
+		f.parent.FinishFetch(len(f.keys), f.requestTime, err)
 	}
 	reply := &f.table.readReply
-	f.finish(reply, f.parent.ParseReply(messageType, body, reply))
+	if err == nil {
+		err = f.parent.ParseReply(messageType, body, reply)
+	}
+	switch {
+	case f.stripe.cache != nil:
+		f.table.stripeCount--
+		f.handleStripedReply(reply, err)
+	case err != nil && f.parent.IsClosed():
+		f.deferResend(err)
+	case err != nil:
+		f.finish(nil, err)
+	default:
+		f.finish(reply, nil)
+	}
 	clear(reply.Items) // They alias the frame.
 	*reply = wire.ReadReply{Items: reply.Items}
 }

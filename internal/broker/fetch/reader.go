@@ -120,6 +120,8 @@ type entryRead struct {
 	selectedKeys [][]byte
 
 	fetchCount int
+	// hasWaited is set once the read has been in the queue of the window.
+	hasWaited bool
 	// Of the fetch in flight: its shares of Reader.forwardedBytes and Reader.wideReads.
 	forwardedBytes                               int
 	wideKeyCount, narrowKeyCount, bypassKeyCount int
@@ -159,7 +161,7 @@ func (e *entryRead) continueFrom(items []kv.Item, missing []int) {
 		// One request both pulls the version and fetches the keys.
 		e.forwardedBytes = r.Cost()
 		m.forwardedBytes += r.Cost()
-		e.startFetch(e.keys)
+		e.startFetch(e.keys, routeShared)
 		return
 	}
 	if isWide && !m.wideReads.HasOutputSpace(r) {
@@ -183,6 +185,7 @@ func (e *entryRead) fetchMissing(items []kv.Item, missing []int, isWide bool) {
 	isSegmented := e.fetchCount == 0 && len(keys) > server.MaxNarrowReadKeys
 	isBypassing := e.fetchCount == 0 && !isSegmented && m.window.IsFull()
 	if isBypassing && !m.mayBypassWindow(keys[missing[0]], len(missing)) {
+		e.hasWaited = true
 		m.waitForWindow(e.request, keys[missing[0]], len(missing), e.step)
 		return
 	}
@@ -213,24 +216,33 @@ func (e *entryRead) fetchMissing(items []kv.Item, missing []int, isWide bool) {
 		e.fetchSegments(keys)
 		return
 	}
+	route := routeShared
 	if isBypassing {
 		e.bypassKeyCount = len(keys)
 		m.bypassKeyCount += len(keys)
 	} else if len(keys) <= server.MaxNarrowReadKeys { // The latency of a larger fetch includes its wait for the parent's reply window.
 		e.windowKeyCount, e.fetchTime = len(keys), m.loop.TurnTime()
 		m.window.StartRequest(len(keys))
+		if e.hasWaited {
+			route = routeQueued
+		} else if m.window.ExceedsMinLimit() {
+			route = routeAboveMinWindow
+		}
 	}
-	e.startFetch(keys)
+	e.startFetch(keys, route)
 }
 
-func (e *entryRead) startFetch(keys [][]byte) {
-	m, mayShare := e.reader, e.fetchCount == 0
-	if mayShare {
+// startFetch uses route only for the first fetch of the read.
+func (e *entryRead) startFetch(keys [][]byte, route fetchRoute) {
+	m := e.reader
+	if e.fetchCount == 0 {
 		m.counters.MissedReads++
+	} else {
+		route = routeExclusive
 	}
 	e.fetchCount++
 	e.request.StartFetch()
-	m.entries.fetchKeys(e.request, keys, e.keys, max(e.request.MinVersion(), m.head.Version()), mayShare, e.onFetch)
+	m.entries.fetchKeys(e.request, keys, e.keys, max(e.request.MinVersion(), m.head.Version()), route, e.onFetch)
 }
 
 func (e *entryRead) mayFetchPartially(missingCount int) bool {

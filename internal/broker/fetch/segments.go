@@ -104,7 +104,7 @@ func (f *segmentedFetch) startSegment() {
 	}
 	// The count is released after it was added, even if the fetch fails at once.
 	sentCount, isFinished, startTime := 0, false, m.loop.TurnTime()
-	sentCount = m.entries.fetchKeys(e.request, keys, e.keys, max(e.request.MinVersion(), m.head.Version()), true, func(reply *wire.ReadReply, err error) {
+	sentCount = m.entries.fetchKeys(e.request, keys, e.keys, max(e.request.MinVersion(), m.head.Version()), routeShared, func(reply *wire.ReadReply, err error) {
 		isFinished = true
 		m.segments.keyCount -= sentCount
 		if err == nil && sentCount > wire.MaxNarrowReadKeys {

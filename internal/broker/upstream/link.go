@@ -95,6 +95,7 @@ type Link struct {
 	lastShortCallID uint64
 	progress        requestProgress
 	partialFrame    partialFrame
+	load            fetchLoad
 	// wideReadCount is the number of calls with isWideRead.
 	wideReadCount int
 
@@ -144,7 +145,7 @@ const (
 
 // writeIntervals holds a relay's event.Endpoint.WriteIntervalRoundTrips. Packets, not bytes, saturate a member's network
 // first, and every relay writes to the leader. See journal/packet-rate.md.
-var writeIntervals = [...]int{parentLink: 1, bulkLink: 0, leaderLink: 8, standbyLink: 0}
+var writeIntervals = [...]int{parentLink: 1, bulkLink: 0, leaderLink: 8, standbyLink: 1}
 
 func (d *dialer) dial(parentIndex int, kind linkKind) *Link {
 	endpoint, shouldSubscribe := d.config.Parents[parentIndex], kind == parentLink

@@ -20,11 +20,6 @@ const (
 	suspectRoundInterval = 20 * time.Millisecond
 	// A relay needs no further rounds to leave a follower that has lost them and sent nothing for stallTimeout.
 	stallTimeout = 150 * time.Millisecond
-	// A follower is unsteady for recentMoveTime after the broker left it, and while its score has minUnsteadyRounds late rounds.
-	recentMoveTime, minUnsteadyRounds = 8 * time.Second, 6
-	// The children of a slow follower leave at random times between these, or by half of the second if all others are steady.
-	// Few gains are decisive before minMoveDelay.
-	minMoveDelay, maxMoveDelay = 400 * time.Millisecond, 2200 * time.Millisecond
 	// lateLinkLatency is the least timeout of a probe to the parent relay, which refuses it if its own parent link has that latency.
 	lateLinkLatency = 500 * time.Millisecond
 	// A linkComparison lasts minLinkComparison plus its threshold, so that each relay measures its link more than once.
@@ -57,7 +52,7 @@ type standby struct {
 }
 
 // standbySet compares the parent with its alternatives, which are the other relays or the other followers. It has a link
-// to each, which takes no announcements, and carries probes and hedges. The parent has one too, so
+// to each, which takes no announcements, and carries probes, hedges and striped fetches. The parent has one too, so
 // that no probe waits behind this broker's own requests. See journal/parent-choice.md.
 type standbySet struct {
 	*dialer
@@ -75,8 +70,10 @@ type standbySet struct {
 	requestCount int // since the start of round
 	// hasRecentLoss is set while the parent has lost a recent round. The next then follows after minRoundInterval.
 	hasRecentLoss bool
-	// suspectTime is the start of the first of the current consecutive rounds, or zero. No move starts within moveDelay of it.
-	suspectTime, moveDelay time.Duration
+	// probesLeader adds the leader to the next round, for SelectFetchLink only.
+	probesLeader bool
+	// suspectTime is the start of the first of the current consecutive rounds, or zero.
+	suspectTime time.Duration
 	// timer ends round, and startTimer is set while isRoundScheduled.
 	timer, startTimer event.Timer
 	isRoundScheduled  bool
@@ -98,6 +95,10 @@ func (s *standbySet) isCompared(index int) bool {
 	prefersRelay := parents[0].IsRelay
 	return parents[index].IsRelay == prefersRelay && parents[parent.parentIndex].IsRelay == prefersRelay &&
 		(index == parent.parentIndex || parents[index].Name != parent.leaderName && !s.config.isFormerMember(index))
+}
+
+func (s *standbySet) isLeader(index int) bool {
+	return s.config.Parents[index].Name == s.getParent().leaderName && !s.config.isFormerMember(index)
 }
 
 func (s *standbySet) countRequest(now time.Duration) {
@@ -137,23 +138,35 @@ func (s *standbySet) startRound() {
 	if s.isRoundOpen || parent == nil || len(s.standbys) < 2 {
 		return
 	}
-	round := &flow.Round{StartTime: s.loop.Now()}
+	round, previousStartTime := &flow.Round{StartTime: s.loop.Now()}, s.round.StartTime
 	s.round, s.isRoundOpen, s.requestCount = round, true, 0
 	s.timer.Reset(s.addJitter(suspectRoundInterval))
 	for index := range s.standbys {
 		candidate := &s.standbys[index]
 		isParent := index == parent.parentIndex
+		isCompared := s.isCompared(index)
+		if l := candidate.link; l != nil && l.lastHeard < previousStartTime {
+			l.load.latency = 0
+		}
 		candidate.latency, candidate.hasLateLink = 0, candidate.hasLateLink && !isParent && s.comparison.threshold > 0
-		if !s.isCompared(index) || candidate.hasLateLink {
+		if !isCompared && (!s.probesLeader || !s.isLeader(index)) || candidate.hasLateLink {
 			continue
 		}
 		if candidate.link == nil && round.StartTime >= candidate.nextDialTime {
 			candidate.link, candidate.nextDialTime = s.dial(index, standbyLink), round.StartTime+dialTimeout
 		}
-		candidate.score.StartRound()
-		Call(candidate.link, s.buildProbe(isParent), func(_ *wire.ReadReply, err error) {
+		if isCompared {
+			candidate.score.StartRound()
+		}
+		l := candidate.link
+		Call(l, s.buildProbe(isParent), func(_ *wire.ReadReply, err error) {
+			if l != nil && !isParent {
+				l.load.addLatency(s.loop.Now()-round.StartTime, err)
+			} else if isParent && err == nil {
+				parent.load.addLatency(s.loop.Now()-round.StartTime, nil)
+			}
 			isStalled := isParent && (parent.hasOverdueFetch() || parent.isBlockedByFrame())
-			if round != s.round || isStalled {
+			if round != s.round || isStalled || !isCompared {
 				return
 			}
 			if err != nil {
@@ -167,6 +180,7 @@ func (s *standbySet) startRound() {
 			}
 		})
 	}
+	s.probesLeader = false
 }
 
 // buildProbe asks a member for the newest version, which measures its lag too. The timeout limits the latency of a relay's parent link.
@@ -204,7 +218,7 @@ func (s *standbySet) finishRound() {
 		s.timer.Reset(s.addJitter(suspectRoundInterval))
 		return
 	}
-	comparison, isFirstRound := s.comparison, s.suspectTime == 0
+	comparison := s.comparison
 	s.isRoundOpen, s.hasRecentLoss, s.suspectTime, s.comparison = false, false, 0, linkComparison{}
 	if parent == nil || s.frameGuard.protectsFrame(&parent.partialFrame, now) {
 		return
@@ -224,57 +238,18 @@ func (s *standbySet) finishRound() {
 		}
 		s.hasRecentLoss = s.hasRecentLoss || current.score.HasRecentLoss(candidate.score)
 		candidate.jitter.AddLatency(candidate.latency)
-		addRound := candidate.gain.AddChildRound
-		if s.spreadsMoves(parent) && candidate.jitter.IsHigh() {
-			// This follower may lack the capacity for all siblings, and its jitter exceeds what the last ones would gain.
-			addRound = candidate.gain.AddRound
-		}
-		addRound(cmp.Or(current.latency, duration)-candidate.jitter.ComputeExcessNoise(), cmp.Or(candidate.latency, duration))
+		candidate.gain.AddChildRound(cmp.Or(current.latency, duration)-candidate.jitter.ComputeExcessNoise(), cmp.Or(candidate.latency, duration))
 		bestGain = max(bestGain, candidate.gain)
-	}
-	if isFirstRound && bestGain > 0 {
-		s.moveDelay = s.drawMoveDelay(parent, now)
 	}
 	switch {
 	case bestGain == 0:
-	case isStalled || bestGain.IsDecisive() && now >= suspectTime+s.moveDelay:
+	case isStalled || bestGain.IsDecisive():
 		s.moveTo(s.selectFasterParent(bestGain / 2))
 		s.clearGains()
 	default:
 		s.suspectTime = suspectTime
 		s.startRound()
 	}
-}
-
-// spreadsMoves is false below a relay, whose leaves go to all other relays. With three members, the only other
-// follower must take all children, and a delay keeps them on the slow one for longer.
-func (s *standbySet) spreadsMoves(parent *Link) bool {
-	return !parent.IsToRelay() && s.config.MemberChildCount > 1 && len(s.config.Parents)-s.config.formerMemberCount > 3
-}
-
-// drawMoveDelay lets the later children of a follower see the effect of the first moves. All would otherwise leave
-// together and overload the few other followers, whose children would do the same.
-func (s *standbySet) drawMoveDelay(parent *Link, now time.Duration) time.Duration {
-	count := s.config.MemberChildCount
-	if !s.spreadsMoves(parent) {
-		return 0
-	}
-	maxDelay := maxMoveDelay
-	if s.areAlternativesSteady(parent, now) {
-		maxDelay /= 2
-	}
-	return minMoveDelay + (maxDelay-minMoveDelay)*time.Duration(s.config.Random.IntN(count))/time.Duration(count)
-}
-
-// areAlternativesSteady reports whether none has lately been slow, which is the only sign of their spare capacity.
-func (s *standbySet) areAlternativesSteady(parent *Link, now time.Duration) bool {
-	for index, candidate := range s.standbys {
-		isAlternative := index != parent.parentIndex && s.isCompared(index)
-		if candidate.leaveTime != 0 && now-candidate.leaveTime < recentMoveTime || isAlternative && candidate.score.CountLateRounds() >= minUnsteadyRounds {
-			return false
-		}
-	}
-	return true
 }
 
 // selectFasterParent returns the index of an alternative with more than minGain, of which there must be one. It takes
@@ -320,6 +295,8 @@ func (s *standbySet) closeUnusedLinks(now time.Duration) {
 	for _, candidate := range s.standbys {
 		if l := candidate.link; l != nil && now-l.lastUsed >= idleLinkTimeout {
 			l.close(errIdle)
+		} else if l != nil && l.hasStalledFetches(now) {
+			l.close(errSilent)
 		}
 	}
 }

@@ -76,6 +76,8 @@ type Node struct {
 	SyncTime time.Duration
 	// AddedKeyTime lengthens the build of each key, as on a member whose reads take its CPU.
 	AddedKeyTime time.Duration
+	// AddedBuildTime lengthens each build, which makes the member lag.
+	AddedBuildTime time.Duration
 
 	world *simulated.World
 }
@@ -83,7 +85,7 @@ type Node struct {
 // Applied implements member.Observer.
 func (n *Node) Applied(update *statemachine.Update) {
 	n.Version = update.Version
-	n.world.AddWorkTime(time.Duration(len(update.Keys)) * (keyTime + n.AddedKeyTime))
+	n.world.AddWorkTime(time.Duration(len(update.Keys))*(keyTime+n.AddedKeyTime) + n.AddedBuildTime)
 }
 
 // ReportResults implements member.ResultObserver.

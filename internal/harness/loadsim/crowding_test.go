@@ -58,3 +58,35 @@ func TestRelaysSettleAfterASlowdownOfABusyFollower(t *testing.T) {
 		t.Errorf("handoff p50 is %v after %d moves, expected at most %v and %d", measured.handoffP50, moveCount, maxMedianLatency, 2*len(r.Relays))
 	}
 }
+
+// Two followers have all relays when a job starts.
+func TestMembersShareABurstOfReadsWithoutMoves(t *testing.T) {
+	size := exchangeSize{rankCount: 20_000, ranksPerBroker: 2000, ranksPerRelay: 1000}
+	r := startScaledRun(t, *firstSeed, Scale{
+		MemberCount: 5, RelayCount: 8, LeavesPerRelay: 2, CommitsPerSecond: 400, ReadsPerSecond: 400, RelayCacheBytes: 256 << 10,
+	})
+	version := r.publishAddresses(size.rankCount)
+	for _, n := range r.listMinority() {
+		r.Schedule(reactionTime, Slowdowns["delay"](r.Cluster, n))
+	}
+	r.Run(reactionTime + time.Second)
+	for _, n := range r.Members {
+		n.Machine.BytesPerSecond, n.Machine.SentBytes = bytesPerSecond/20, 0
+	}
+	r.totals = r.SumCounters()
+	r.readAddresses(size, version)
+	r.expectNoChange()
+	totalBytes := 0
+	for _, n := range r.Members {
+		totalBytes += n.Machine.SentBytes
+	}
+	for _, n := range r.Members {
+		minShare, share := 0.17, float64(n.Machine.SentBytes)/float64(totalBytes)
+		if n.Health.IsLeader {
+			minShare /= 2
+		}
+		if t.Logf("%s sent %.2f of the bytes, with the relays %s", n.Name, share, r.DescribeMembers()); share < minShare {
+			t.Errorf("expected at least %.2f", minShare)
+		}
+	}
+}

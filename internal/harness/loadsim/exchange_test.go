@@ -22,7 +22,9 @@ var roundTrip = flag.Duration("round-trip", 0, "time that BenchmarkExchange adds
 
 var jitter = flag.Duration("jitter", 0, "the most that BenchmarkExchange adds to -round-trip, drawn for each parent at this interval")
 
-// exchangeSize is that of the exchange workload. A relay gets the share of the followers' links that one of fullRelayCount has.
+var followerLinkShare = flag.Float64("follower-link", 1, "share of its bandwidth that one follower has in BenchmarkExchange")
+
+// exchangeSize is that of the exchange workload. The relays get the share of the members' links that as many of fullRelayCount have.
 type exchangeSize struct{ rankCount, ranksPerBroker, ranksPerRelay, fullRelayCount int }
 
 var exascaleSubtree = Scale{MemberCount: 3, RelayCount: 1, LeavesPerRelay: 109, CommitsPerSecond: 400, ReadsPerSecond: 1000}
@@ -34,6 +36,7 @@ var exchangeCases = map[string]struct {
 }{
 	"leaves":       {exchangeSize{200_000, 50, 3100, 64}, Scale{MemberCount: 3, RelayCount: 4, LeavesPerRelay: 62, CommitsPerSecond: 1000, ReadsPerSecond: 15_000}},
 	"relays":       {exchangeSize{200_000, 50, 3100, 64}, Scale{MemberCount: 5, RelayCount: 64, LeavesPerRelay: 4, CommitsPerSecond: 1000, ReadsPerSecond: 5000}},
+	"half":         {exchangeSize{100_000, 50, 3100, 64}, Scale{MemberCount: 5, RelayCount: 32, LeavesPerRelay: 2, CommitsPerSecond: 500, ReadsPerSecond: 2500}},
 	"exascale":     {exchangeSize{1_000_000, 83, 9100, 110}, exascaleSubtree},
 	"idle-members": {exchangeSize{1_000_000, 83, 9100, 4}, exascaleSubtree},
 	"fast-members": {exchangeSize{1_000_000, 83, 9100, 50}, exascaleSubtree},
@@ -103,7 +106,7 @@ func (c *Cluster) readAddresses(size exchangeSize, version uint64) (wideDuration
 
 func (c *Cluster) sampleExchangeCounters() map[string]float64 {
 	counters := map[string]float64{"read-s": c.Now().Seconds()}
-	for role, nodes := range map[string][]*Node{"follower": c.ListFollowers(), "relay": c.Relays, "leaf": c.Leaves} {
+	for role, nodes := range map[string][]*Node{"leader": {c.FindLeader()}, "follower": c.ListFollowers(), "relay": c.Relays, "leaf": c.Leaves} {
 		for _, n := range nodes {
 			counters[role+"-MB"] += float64(n.Machine.SentBytes) / 1e6
 			if n.Broker != nil {
@@ -129,10 +132,10 @@ func measureExchange(b *testing.B, size exchangeSize, scale Scale) {
 	for b.Loop() {
 		c := Start(*firstSeed, scale, func(*simulated.World) *slog.Logger { return slog.New(slog.DiscardHandler) })
 		version := c.publishAddresses(size.rankCount)
-		for _, n := range c.ListFollowers() {
-			relaysPerFollower := max(scale.RelayCount/(scale.MemberCount-1), 1)
-			n.Machine.BytesPerSecond *= float64(relaysPerFollower*(Peak.MemberCount-1)) / float64(size.fullRelayCount)
+		for _, n := range c.Members {
+			n.Machine.BytesPerSecond *= float64(scale.RelayCount*(Peak.MemberCount-1)) / float64(size.fullRelayCount*(scale.MemberCount-1))
 		}
+		c.ListFollowers()[0].Machine.BytesPerSecond *= *followerLinkShare
 		for _, parent := range slices.Concat(c.Members, c.Relays) {
 			for _, child := range slices.Concat(c.Relays, c.Leaves) {
 				c.PathDelays[[2]string{parent.Name, child.Name}] = *roundTrip

@@ -115,6 +115,7 @@ func (b *brokerNode) collectCounters() {
 		stats := b.instance.GetStats()
 		b.schedule.coverage["hedged read that won"] += int(stats.WonHedges - stats.WonCommitHedges)
 		b.schedule.coverage["hedged commit that won"] += int(stats.WonCommitHedges)
+		b.schedule.coverage["striped key"] += int(stats.StripedKeys)
 		b.schedule.coverage["move from a slow parent"] += int(stats.SlowParentMoves)
 		b.schedule.coverage["request queued in a send window"] += int(stats.PacedRequests)
 	})

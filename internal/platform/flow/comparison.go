@@ -120,9 +120,6 @@ func (j *Jitter) AddLatency(latency time.Duration) {
 	j.lastLatency = latency
 }
 
-// IsHigh reports whether the noise is at its bound.
-func (j *Jitter) IsHigh() bool { return jitterFactor*j.mean >= maxNoise }
-
 // ComputeExcessNoise returns the noise above the schedulingNoise that Gain allows for. It is zero on quiet hosts.
 func (j *Jitter) ComputeExcessNoise() time.Duration {
 	return min(max(jitterFactor*j.mean, schedulingNoise), maxNoise) - schedulingNoise

@@ -58,6 +58,9 @@ func (w *Window) SetMinLimit(minLimit int) {
 // IsFull reports whether a new request must wait in Queue.
 func (w *Window) IsFull() bool { return float64(w.inFlight) >= w.limit || w.isPaused }
 
+// ExceedsMinLimit reports whether more than the least limit is in flight.
+func (w *Window) ExceedsMinLimit() bool { return w.inFlight > w.minLimit }
+
 // SetPaused makes the window full, or ends that.
 func (w *Window) SetPaused(isPaused bool) {
 	w.isPaused = isPaused
