@@ -22,14 +22,16 @@ type OverloadBound struct {
 	// MinBacklogCount is the number of commits that the least windows of all brokers hold.
 	MinBacklogCount int
 
-	baseLatency, nextRaiseTime time.Duration
+	baseLatency time.Duration
+	// recentLatency is the least one since nextRaiseTime.
+	recentLatency, nextRaiseTime time.Duration
 }
 
 // ObserveBacklog precedes Window.FinishRequest for an applied commit. The store has committed versionCount versions since its startTime.
 func (b *OverloadBound) ObserveBacklog(versionCount uint64, startTime, now time.Duration) {
-	// Smaller windows would hardly lower such a latency. One step in each round trip keeps a stall from becoming the base.
+	// Smaller windows would hardly lower such a latency. It must last for a round trip, so that a stall does not become the base.
 	if float64(versionCount) <= leastBacklogMargin*float64(b.MinBacklogCount) && startTime >= b.nextRaiseTime {
-		b.baseLatency, b.nextRaiseTime = 2*b.baseLatency, now
+		b.baseLatency, b.recentLatency, b.nextRaiseTime = max(b.baseLatency, b.recentLatency), now-startTime, now
 	}
 }
 
@@ -39,5 +41,6 @@ func (b *OverloadBound) limitGrowth(growth float64, latency time.Duration) float
 		return growth
 	}
 	b.baseLatency = min(cmp.Or(b.baseLatency, latency), latency, maxBaseLatency)
+	b.recentLatency = min(b.recentLatency, latency)
 	return min(growth, (float64(2*b.baseLatency+maxOverloadDelay)/float64(max(latency, 1))-1)/2)
 }

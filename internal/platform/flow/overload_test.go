@@ -12,7 +12,7 @@ func TestOverloadBoundFollowsOnlyALastingLatencyWithoutABacklog(t *testing.T) {
 		roundTripCount int
 		mayGrow        bool
 	}{
-		"slow store": {minBacklogCount, 6, true},
+		"slow store": {minBacklogCount, 2, true},
 		"backlog":    {2 * minBacklogCount, 100, false},
 		"one stall":  {1, 1, false},
 	} {
