@@ -140,9 +140,16 @@ func (t *commitTable) PaceCommit(r *server.Request, message *wire.Commit, forwar
 			return
 		}
 		user, key := wire.ScanCommit(message.Body)
-		resume := r.PostponeWithTimeout(computeMaxQueueTime(message.Timeout), func() { t.forwardUnlessRefused(r, message, forward) })
+		pushTime := t.loop.TurnTime()
+		resume := r.PostponeWithTimeout(computeMaxQueueTime(message.Timeout), func() {
+			t.window.Overload.QueueTime = t.loop.TurnTime() - pushTime
+			t.forwardUnlessRefused(r, message, forward)
+		})
 		t.window.Queue.Push(cmp.Or(r.GetRestrictedUser(), user), key, cost.unitCount, resume)
 	case cost.unitCount > 0:
+		if !t.window.IsFull() {
+			t.window.Overload.QueueTime = 0
+		}
 		t.forwardUnlessRefused(r, message, forward)
 	default:
 		forward(r, message)

@@ -8,6 +8,9 @@ import (
 const (
 	// maxOverloadDelay is the backlog of an overloaded leader. At 100,000 commits a second, it is less than the leader may have in flight to a follower.
 	maxOverloadDelay = 200 * time.Millisecond
+	// A window allows 1/queueTimeDivisor of its queue time beyond that, so windows with longer queues grow at the expense of the
+	// others. Errors in their base latencies would otherwise put all of the store's shortage on a few brokers.
+	queueTimeDivisor = 12
 	// leastBacklogMargin lets every window see a new base latency before the first ones have grown.
 	leastBacklogMargin = 1.5
 	// maxBaseLatency bounds the error from a backlog that versions do not show, such as one of commits whose conditions fail.
@@ -21,6 +24,8 @@ const (
 type OverloadBound struct {
 	// MinBacklogCount is the number of commits that the least windows of all brokers hold.
 	MinBacklogCount int
+	// QueueTime is how long the last commit that was sent had waited for the window.
+	QueueTime time.Duration
 
 	baseLatency time.Duration
 	// recentLatency is the least one since nextRaiseTime.
@@ -42,5 +47,5 @@ func (b *OverloadBound) limitGrowth(growth float64, latency time.Duration) float
 	}
 	b.baseLatency = min(cmp.Or(b.baseLatency, latency), latency, maxBaseLatency)
 	b.recentLatency = min(b.recentLatency, latency)
-	return min(growth, (float64(2*b.baseLatency+maxOverloadDelay)/float64(max(latency, 1))-1)/2)
+	return min(growth, (float64(2*b.baseLatency+maxOverloadDelay+b.QueueTime/queueTimeDivisor)/float64(max(latency, 1))-1)/2)
 }

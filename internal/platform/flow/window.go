@@ -101,6 +101,8 @@ func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
 	}
 	if w.usualRate.advance(now); isQueueShort {
 		w.usualRate.cost += cost
+	} else {
+		w.usualRate.periodStart = now // A window that forgot its rate would starve beside those that have no queue.
 	}
 	isBelowUsualRate := w.limit < usualRateFactor*w.usualRate.getRate()*latency.Seconds()
 	// growth is the relative change of the limit in one round trip.

@@ -1,0 +1,90 @@
+package flow
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// orderedStore executes the commits of all windows in order. It runs in steps of a millisecond.
+type orderedStore struct {
+	now, freeTime, commitDuration, addedLatency time.Duration
+	version                                     uint64
+	windows                                     []*Window
+	// maxWaits has the longest time that a commit was queued, by window.
+	maxWaits []time.Duration
+	replies  map[time.Duration][]func()
+	random   *rand.Rand
+}
+
+const sharingWindowCount, commitsPerStep = 16, 2
+
+// newOrderedStore has the capacity for 1.5 times the load. The windows' round trips range from 5 to 35 ms.
+func newOrderedStore() *orderedStore {
+	s := &orderedStore{now: time.Hour, maxWaits: make([]time.Duration, sharingWindowCount), replies: map[time.Duration][]func(){}, random: rand.New(rand.NewPCG(1, 1))}
+	for range sharingWindowCount {
+		window := &Window{Overload: OverloadBound{MinBacklogCount: 32 * sharingWindowCount}}
+		window.SetMinLimit(32)
+		s.windows = append(s.windows, window)
+	}
+	s.setCapacity(1.5)
+	return s
+}
+
+func (s *orderedStore) setCapacity(loadFactor float64) {
+	s.commitDuration = time.Duration(float64(time.Millisecond) / (loadFactor * sharingWindowCount * commitsPerStep))
+}
+
+func (s *orderedStore) sendCommit(index int, arrivalTime time.Duration) {
+	window, startTime, startVersion := s.windows[index], s.now, s.version
+	window.StartRequest(1)
+	window.Overload.QueueTime = s.now - arrivalTime
+	s.freeTime = max(s.freeTime, s.now) + s.commitDuration
+	replyTime := (s.freeTime + s.addedLatency + time.Duration(5+2*index+s.random.IntN(10))*time.Millisecond).Truncate(time.Millisecond)
+	s.maxWaits[index] = max(s.maxWaits[index], window.Overload.QueueTime)
+	s.replies[replyTime] = append(s.replies[replyTime], func() {
+		s.version++
+		window.Overload.ObserveBacklog(s.version-startVersion, startTime, s.now)
+		window.FinishRequest(1, startTime, s.now, nil)
+	})
+}
+
+func (s *orderedStore) runLoad(duration time.Duration) {
+	clear(s.maxWaits)
+	for endTime := s.now + duration; s.now < endTime; s.now += time.Millisecond {
+		for _, reply := range s.replies[s.now] {
+			reply()
+		}
+		delete(s.replies, s.now)
+		for step := range commitsPerStep * sharingWindowCount {
+			index, arrivalTime := step%sharingWindowCount, s.now
+			if window := s.windows[index]; window.IsFull() {
+				window.Queue.Push(0, nil, 1, func() { s.sendCommit(index, arrivalTime) })
+			} else {
+				s.sendCommit(index, arrivalTime)
+			}
+		}
+	}
+}
+
+// The store stalls for 0.5 s, and is slower afterwards. Shared equally, a capacity of 0.95 would cause a wait of 1.3 s.
+func TestWindowsShareTheBacklogOfASlowStore(t *testing.T) {
+	for _, test := range []struct {
+		capacity              float64
+		addedLatency, maxWait time.Duration
+	}{
+		{1.03, 80 * time.Millisecond, time.Second},
+		{0.95, 80 * time.Millisecond, 2 * time.Second},
+		{1.5, 250 * time.Millisecond, 2 * time.Second},
+	} {
+		s := newOrderedStore()
+		s.runLoad(3 * time.Second)
+		s.setCapacity(test.capacity)
+		s.addedLatency, s.freeTime = test.addedLatency, s.now+500*time.Millisecond
+		s.runLoad(12 * time.Second)
+		if s.runLoad(3 * time.Second); slices.Max(s.maxWaits) > test.maxWait {
+			t.Errorf("%+v: the longest waits after 12 s are %v", test, s.maxWaits)
+		}
+	}
+}
