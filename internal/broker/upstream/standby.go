@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/broker/role"
@@ -64,6 +65,9 @@ type standbySet struct {
 	newestVersion uint64
 	frameGuard    frameGuard
 	comparison    linkComparison
+	// baseline is of the rounds' reference latencies, and baselineLatency its last value.
+	baseline        flow.Baseline
+	baselineLatency time.Duration
 
 	round        *flow.Round // the newest
 	isRoundOpen  bool
@@ -213,8 +217,10 @@ func (s *standbySet) finishRound() {
 	parent, now := s.getParent(), s.loop.Now()
 	duration, suspectTime := now-s.round.StartTime, cmp.Or(s.suspectTime, s.round.StartTime)
 	isStalled := parent != nil && s.config.Role == role.TopRelay && min(now-suspectTime, parent.measureSilence()) >= stallTimeout
-	isParentDue := parent != nil && s.standbys[parent.parentIndex].latency == 0 && duration < 3*suspectRoundInterval/2
-	if isParentDue && !isStalled || !s.round.IsDecided(now) && duration < dialTimeout {
+	reference := s.findReferenceLatency(isStalled)
+	isParentDue := parent != nil && s.standbys[parent.parentIndex].latency == 0 &&
+		(duration < 3*suspectRoundInterval/2 && !isStalled || duration <= flow.AddMargin(max(reference, s.baselineLatency)))
+	if duration < dialTimeout && (isParentDue || reference == 0 || !s.round.IsDecided(now)) {
 		s.timer.Reset(s.addJitter(suspectRoundInterval))
 		return
 	}
@@ -229,6 +235,9 @@ func (s *standbySet) finishRound() {
 		s.startRound()
 		return
 	}
+	if reference != 0 {
+		s.baselineLatency = s.baseline.AddSample(reference, now)
+	}
 	var bestGain flow.Gain
 	for index := range s.standbys {
 		candidate := &s.standbys[index]
@@ -238,7 +247,8 @@ func (s *standbySet) finishRound() {
 		}
 		s.hasRecentLoss = s.hasRecentLoss || current.score.HasRecentLoss(candidate.score)
 		candidate.jitter.AddLatency(candidate.latency)
-		candidate.gain.AddChildRound(cmp.Or(current.latency, duration)-candidate.jitter.ComputeExcessNoise(), cmp.Or(candidate.latency, duration))
+		latency := max(cmp.Or(candidate.latency, duration), reference, s.baselineLatency)
+		candidate.gain.AddChildRound(cmp.Or(current.latency, duration)-candidate.jitter.ComputeExcessNoise(), latency)
 		bestGain = max(bestGain, candidate.gain)
 	}
 	switch {
@@ -250,6 +260,26 @@ func (s *standbySet) finishRound() {
 		s.suspectTime = suspectTime
 		s.startRound()
 	}
+}
+
+// findReferenceLatency returns the time in which half of the connected nodes, or with isAnyNode one, have answered the
+// round. It is zero until then. No alternative counts as faster, so children leave a slow node and do not follow the fastest.
+func (s *standbySet) findReferenceLatency(isAnyNode bool) time.Duration {
+	var latencies []time.Duration
+	nodeCount := 0
+	for index, candidate := range s.standbys {
+		if candidate.latency != 0 {
+			latencies = append(latencies, candidate.latency)
+		}
+		if !isAnyNode && s.getParent() != nil && s.isCompared(index) && candidate.link != nil && candidate.link.isWelcomed {
+			nodeCount++
+		}
+	}
+	slices.Sort(latencies)
+	if index := max(nodeCount/2-1, 0); index < len(latencies) {
+		return latencies[index]
+	}
+	return 0
 }
 
 // selectFasterParent returns the index of an alternative with more than minGain, of which there must be one. It takes

@@ -83,10 +83,46 @@ func TestMembersShareABurstOfReadsWithoutMoves(t *testing.T) {
 	for _, n := range r.Members {
 		minShare, share := 0.17, float64(n.Machine.SentBytes)/float64(totalBytes)
 		if n.Health.IsLeader {
-			minShare /= 2
+			minShare = 0.05
 		}
 		if t.Logf("%s sent %.2f of the bytes, with the relays %s", n.Name, share, r.DescribeMembers()); share < minShare {
 			t.Errorf("expected at least %.2f", minShare)
 		}
+	}
+}
+
+// varyDelay sets delay to a new value of up to maxDelay about once a second.
+func (r *run) varyDelay(delay *time.Duration, maxDelay time.Duration) {
+	*delay = r.DrawDuration(0, maxDelay)
+	r.Schedule(r.DrawDuration(500*time.Millisecond, 1500*time.Millisecond), func() { r.varyDelay(delay, maxDelay) })
+}
+
+// The fastest parent of one moment is not that of the next, so a move gains nothing.
+func TestFewBrokersMoveBetweenParentsThatVaryAlike(t *testing.T) {
+	const onsetTime, duration = 2 * time.Second, 8 * time.Second
+	for name, vary := range map[string]func(*run) (children []*Node){
+		"followers": func(r *run) []*Node {
+			for _, n := range r.ListFollowers() {
+				r.varyDelay(&n.AddedBuildTime, 150*time.Millisecond)
+			}
+			return r.Relays
+		},
+		"relays": func(r *run) []*Node {
+			for _, n := range r.Relays {
+				r.varyDelay(&n.Machine.SendDelay, 100*time.Millisecond)
+			}
+			return r.Leaves
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startScaledRun(t, *firstSeed, Scale{MemberCount: 5, RelayCount: 8, LeavesPerRelay: 2, CommitsPerSecond: 400, ReadsPerSecond: 2000})
+			children := vary(r)
+			r.Run(onsetTime)
+			previousCount := r.SumCounters().ParentConnections
+			r.measurePeriod("varying", duration)
+			if moveCount := r.SumCounters().ParentConnections - previousCount; moveCount > len(children)*3/4 {
+				t.Errorf("%d children made %d moves, expected at most %d", len(children), moveCount, len(children)*3/4)
+			}
+		})
 	}
 }

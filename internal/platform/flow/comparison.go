@@ -2,6 +2,7 @@ package flow
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 )
 
@@ -123,6 +124,37 @@ func (j *Jitter) AddLatency(latency time.Duration) {
 // ComputeExcessNoise returns the noise above the schedulingNoise that Gain allows for. It is zero on quiet hosts.
 func (j *Jitter) ComputeExcessNoise() time.Duration {
 	return min(max(jitterFactor*j.mean, schedulingNoise), maxNoise) - schedulingNoise
+}
+
+const (
+	// A Baseline keeps one sample for each baselineInterval, and reports the one that baselineRank samples reach.
+	baselineInterval                  = 250 * time.Millisecond
+	baselineSampleCount, baselineRank = 16, 4
+	// Jitter covers the variation of latencies below minBaseline.
+	minBaseline = 2 * maxNoise
+)
+
+// Baseline is the latency that good nodes reached in a quarter of the last 4 s. A node that is faster than that now may be as slow
+// a moment later, so a move to it gains nothing. A short stall does not raise it. The zero value has no sample.
+type Baseline struct {
+	// samples is indexed by the number of the interval, and nextInterval follows that of the newest one.
+	samples      [baselineSampleCount]time.Duration
+	nextInterval int64
+}
+
+// AddSample keeps latency if it is the first of its interval, and returns the baseline, or zero if it is low. An interval without a sample counts as zero.
+func (b *Baseline) AddSample(latency, now time.Duration) time.Duration {
+	interval := int64(now / baselineInterval)
+	for b.nextInterval = max(b.nextInterval, interval-baselineSampleCount); b.nextInterval <= interval; b.nextInterval++ {
+		b.samples[b.nextInterval%baselineSampleCount] = 0
+		b.samples[interval%baselineSampleCount] = latency
+	}
+	sorted := b.samples
+	slices.Sort(sorted[:])
+	if baseline := sorted[baselineSampleCount-baselineRank]; baseline >= minBaseline {
+		return baseline
+	}
+	return 0
 }
 
 // The bounds of a Backoff's delay.

@@ -73,6 +73,32 @@ func TestJitterOfAlternativeHidesOnlyASmallGain(t *testing.T) {
 	}
 }
 
+func TestBaselineFollowsOnlyRepeatedRecentLatencies(t *testing.T) {
+	const usual, high = 20 * millisecond, 100 * millisecond
+	var baseline flow.Baseline
+	now := time.Hour
+	for _, phase := range []struct{ pause, duration, latency, expected time.Duration }{
+		{0, 500 * millisecond, usual, 0},
+		{0, 5 * time.Second, usual, usual},
+		{0, 750 * millisecond, high, usual},
+		{0, 250 * millisecond, high, high},
+		{0, 3 * time.Second, usual, high},
+		{0, 250 * millisecond, usual, usual},
+		{0, 2 * time.Second, high, high},
+		{time.Minute, 250 * millisecond, high, 0},
+		{0, 5 * time.Second, 5 * millisecond, 0},
+	} {
+		var actual time.Duration
+		now += phase.pause
+		for endTime := now + phase.duration; now < endTime; now += 10 * millisecond {
+			actual = baseline.AddSample(phase.latency, now)
+		}
+		if actual != phase.expected {
+			t.Fatalf("the baseline is %v after %+v", actual, phase)
+		}
+	}
+}
+
 func TestHedgeGateIsLateWhileATimedCommitIs(t *testing.T) {
 	var gate flow.HedgeGate
 	now, wasLate := time.Hour, false
