@@ -125,15 +125,15 @@ func compareSplitKey(prefix, suffix, key []byte) int {
 	return bytes.Compare(suffix, key[len(prefix):])
 }
 
-func (b *builder) applyToLeaf(leaf *replacement, taskWrites int) {
+func (b *builder) applyToLeaf(leaf *replacement, leafTaskWrites int) {
 	b.retire(leaf.tree.node)
 	if leaf.keepsFirstKey = b.spliceEntries(&leaf.tree, leaf.writes); !leaf.keepsFirstKey {
-		leaf.tree = b.mergeInParallel(leaf.tree.node, leaf.writes, taskWrites)
+		leaf.tree = b.mergeInParallel(leaf.tree.node, leaf.writes, leafTaskWrites)
 	}
 }
 
-func (b *builder) mergeInParallel(leaf *node, writes []write, taskWrites int) subtree {
-	taskCount := len(writes) / taskWrites
+func (b *builder) mergeInParallel(leaf *node, writes []write, leafTaskWrites int) subtree {
+	taskCount := len(writes) / leafTaskWrites
 	if taskCount < 2 {
 		return b.mergeWrites(leaf, 0, leaf.count(), writes)
 	}

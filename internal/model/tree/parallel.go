@@ -14,9 +14,8 @@ const (
 	minLeafTaskWrites = 1024
 	// tasksPerWorker evens out tasks of unequal cost, and workers that start late.
 	tasksPerWorker = 4
-	// A task's nodes are hashed together, so they must be enough to fill the lanes, and must fit in the CPU's cache.
-	minTaskWrites = 64
-	maxTaskWrites = 128
+	// taskWrites is a compromise: a task's nodes are hashed together, so they must fill the lanes, and stay in the CPU's cache until then.
+	taskWrites = 64
 )
 
 // runTasks is runTasksOn all Ps.
@@ -76,13 +75,12 @@ type dividedNode struct {
 
 // writePlan divides a batch into tasks of about taskWrites, at whatever depths those are. See journal/parallel-builds.md.
 type writePlan struct {
-	taskWrites int
-	roots      []*replacement // in key order
-	nodes      []dividedNode  // parents first
+	roots []*replacement // in key order
+	nodes []dividedNode  // parents first
 }
 
 func (p *writePlan) divideWrites(target *replacement) {
-	if len(target.writes) <= p.taskWrites || target.tree.shape.level == 0 {
+	if len(target.writes) <= taskWrites || target.tree.shape.level == 0 {
 		p.roots = append(p.roots, target)
 		return
 	}
@@ -98,7 +96,7 @@ func (p *writePlan) divideWrites(target *replacement) {
 func (p *writePlan) listTasks() (tasks []writeTask) {
 	start, writeCount := 0, 0
 	for index, root := range p.roots {
-		if writeCount += len(root.writes); writeCount >= p.taskWrites || index == len(p.roots)-1 {
+		if writeCount += len(root.writes); writeCount >= taskWrites || index == len(p.roots)-1 {
 			tasks, start, writeCount = append(tasks, writeTask{p.roots[start : index+1], writeCount}), index+1, 0
 		}
 	}
@@ -109,17 +107,17 @@ func (p *writePlan) listTasks() (tasks []writeTask) {
 // applyInParallel is applyWrites for one tree, on as many goroutines as pay for themselves.
 func (b *builder) applyInParallel(tree subtree, writes []write) subtree {
 	whole := &replacement{tree: subtree{node: tree.node, shape: tree.shape}, writes: writes}
-	if len(writes) <= maxTaskWrites {
+	if len(writes) < 2*minWorkerWrites {
 		b.applyWrites([]*replacement{whole}, minLeafTaskWrites)
 		return whole.tree
 	}
 	workerCount := min(len(writes)/minWorkerWrites, runtime.GOMAXPROCS(0))
-	evenWrites := len(writes) / (workerCount * tasksPerWorker)
-	plan := writePlan{taskWrites: min(max(evenWrites, minTaskWrites), maxTaskWrites)}
+	leafTaskWrites := max(len(writes)/(workerCount*tasksPerWorker), minLeafTaskWrites)
+	var plan writePlan
 	plan.divideWrites(whole)
 	tasks := plan.listTasks()
 	b.forkOn(workerCount, len(tasks), func(worker *builder, index int) {
-		worker.applyWrites(tasks[index].roots, max(evenWrites, minLeafTaskWrites))
+		worker.applyWrites(tasks[index].roots, leafTaskWrites)
 	})
 	for _, divided := range slices.Backward(plan.nodes) {
 		b.replaceChildren(divided.tree, divided.replacements)
