@@ -10,11 +10,11 @@ import (
 
 const (
 	// lookupWidth is the number of lookups that GetMany interleaves.
-	lookupWidth = 32
+	lookupWidth = 16
 	// typicalLinksBytes is what a descent reads before the address of most inner nodes.
 	typicalLinksBytes = 128
 	// The cache lines that most searches read from there on, and those of most payloads.
-	typicalSearchLines  = 6
+	typicalSearchLines  = 8
 	typicalPayloadLines = 5
 )
 
