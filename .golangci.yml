@@ -67,7 +67,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/platform/{bootclock,budget,event,histogram,logqueue,mutation,poll,prefetch,rawio,release,shabatch}/*.go", "**/internal/model/{kv,fingerprint,usage}/*.go", "!$test"]
+          files: ["**/internal/platform/{bootclock,budget,event,histogram,logqueue,mutation,poll,prefetch,rawio,release}/*.go", "**/internal/model/{kv,fingerprint,usage}/*.go", "!$test"]
           deny: &module
             - pkg: holloway.example/rootcast
               desc: a package may import only the layers below it
@@ -88,7 +88,6 @@ linters:
             - holloway.example/rootcast/internal/model/prefixset
             - holloway.example/rootcast/internal/platform/mutation
             - holloway.example/rootcast/internal/platform/prefetch
-            - holloway.example/rootcast/internal/platform/shabatch
             - holloway.example/rootcast/internal/member/recovery/rejoin
             - holloway.example/rootcast/internal/platform/slab
             - holloway.example/rootcast/internal/model/usage

@@ -69,9 +69,8 @@ func (b *builder) applyWrites(roots []*replacement, leafTaskWrites int) {
 	}
 	for index, root := range roots {
 		*root = visits[index]
-		b.listUnhashed(&root.tree)
+		root.tree.completeHash()
 	}
-	b.hashListedNodes()
 	clear(visits)
 	if cap(visits) <= maxPooledNodes {
 		b.visits = visits
@@ -147,7 +146,7 @@ func (b *builder) mergeInParallel(leaf *node, writes []write, leafTaskWrites int
 		if last < len(writes) {
 			end, _ = leaf.encoding().search(writes[last].key)
 		}
-		parts[index] = worker.completeHashes(worker.mergeWrites(leaf, start, end, writes[first:last]))
+		parts[index] = worker.mergeWrites(leaf, start, end, writes[first:last])
 	})
 	return b.concatenate(parts)
 }
@@ -271,6 +270,7 @@ func (b *builder) patchChildren(parent *node, replacements []replacement, shapes
 	copy(inner.shapes(), shapes)
 	for position := range replacements {
 		index, child := replacements[position].index, &replacements[position].tree
+		child.completeHash()
 		inner.links()[index], *inner.encoding().childHash(index) = child.node, child.hash
 	}
 	return inner

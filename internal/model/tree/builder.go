@@ -5,14 +5,13 @@ import (
 	"sync"
 
 	"holloway.example/rootcast/internal/platform/prefetch"
-	"holloway.example/rootcast/internal/platform/shabatch"
 	"holloway.example/rootcast/internal/platform/slab"
 )
 
 // record is an entry of a leaf or a child of an inner node, with its whole key.
 type record struct {
 	key     []byte // the entry's key, or the child's first key
-	payload []byte // the entry's payload, or the child's hash, which is nil or zero until it is computed
+	payload []byte // the entry's payload, or the child's hash, which is nil until it is needed
 	link    *node  // the entry's manifest or nil, or the child
 	shape   shape
 }
@@ -40,9 +39,6 @@ type builder struct {
 	// visits and addresses are the buffers of applyWrites.
 	visits    []replacement
 	addresses []prefetch.Address
-	// unhashed lists nodes by the number of unhashed levels below them. hashedRoot is the argument of completeHashes.
-	unhashed   [][]shabatch.Task
-	hashedRoot subtree
 	// release adds these to the build's.
 	retired  retiredNodes
 	replaced Replacement
@@ -123,7 +119,7 @@ func (b *builder) readRecord(parent *node, index int) record {
 // makeRecord returns a record that refers to the non-empty tree, valid until finish.
 func (b *builder) makeRecord(tree subtree) record {
 	result := record{key: b.copyKey(tree.node.encoding(), 0), link: tree.node, shape: tree.shape}
-	if !isUnhashed(&tree.hash) {
+	if tree.hash != (Hash{}) {
 		result.payload = b.copyHash(tree.hash)
 	}
 	return result

@@ -38,10 +38,7 @@ func (b *builder) deleteRanges(tree subtree, ranges []keyRange) subtree {
 		replacements[index].tree = worker.deleteRanges(tree.node.getChild(replacements[index].index), childRanges[index])
 	}
 	if len(ranges) >= minForkRanges {
-		b.fork(len(replacements), func(worker *builder, index int) {
-			deleteFromChild(worker, index)
-			replacements[index].tree = worker.completeHashes(replacements[index].tree)
-		})
+		b.fork(len(replacements), deleteFromChild)
 	} else {
 		for index := range replacements {
 			deleteFromChild(b, index)

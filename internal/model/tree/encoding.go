@@ -305,7 +305,7 @@ func (b *builder) encodeInner(children []record, knownSums *sums) *node {
 	for index := range children {
 		child, hash := &children[index], (*Hash)(e[offset+index*hashBytes:])
 		if links[index], shapes[index] = child.link, child.shape; child.payload == nil {
-			*hash = Hash{}
+			*hash = child.link.computeHash()
 		} else {
 			*hash = Hash(child.payload)
 		}

@@ -68,7 +68,7 @@ const firstNumber = 1
 func buildFirst(seed uint64, construct func(*builder) subtree) Tree {
 	first := &build{seed: seed, number: firstNumber}
 	b := acquireBuilder(first)
-	root := b.completeHashes(b.fillEmpty(construct(b)))
+	root := b.fillEmpty(construct(b))
 	b.release()
 	first.retired.freeNodes(0, nil)
 	return newTree(seed, root, &generation{number: firstNumber, deletions: new(deletionLog)})
@@ -80,7 +80,7 @@ func (t Tree) buildSuccessor(nodeCount int, change func(*builder) subtree) built
 	current := t.handle.generation
 	next := &build{seed: t.seed, number: current.number + 1, retired: retiredNodes{nodes: make([]allocation, 0, nodeCount)}}
 	b := acquireBuilder(next)
-	root := b.completeHashes(b.fillEmpty(change(b)))
+	root := b.fillEmpty(change(b))
 	b.release()
 
 	// Nodes that the build both allocated and retired were never visible.
@@ -104,6 +104,7 @@ func (t Tree) buildSuccessor(nodeCount int, change func(*builder) subtree) built
 
 // newTree returns the tree of a new generation, which is released when no copy of that tree is reachable.
 func newTree(seed uint64, root subtree, owner *generation) Tree {
+	root.completeHash()
 	owner.root = root.node
 	result := Tree{seed: seed, root: root, totals: root.node.encoding().totals(), footprint: *root.node.footprint(), handle: &handle{owner}}
 	runtime.AddCleanup(result.handle, reclaimer.addUnreachable, owner)

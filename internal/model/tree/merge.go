@@ -207,7 +207,7 @@ func (m *runMerger) addEntry(key []byte, item kv.Item) {
 	entry.shape = computeEntryShape(b.build.seed, entry.key, entry.payload)
 	b.addEntry(entry)
 	if len(b.scratch) >= segmentBytes {
-		m.segments = append(m.segments, b.completeHashes(b.finish()))
+		m.segments = append(m.segments, b.finish())
 	}
 }
 

@@ -160,7 +160,7 @@ func buildReference(b *builder, entries []record) (shape, []record) {
 
 func (b *builder) encodeReference(nodeShape shape, records []record) record {
 	tree := b.encodeGroup(nodeShape, records, nil)
-	tree.hash = tree.node.computeHash()
+	tree.completeHash()
 	return record{key: records[0].key, payload: tree.hash[:], link: tree.node, shape: nodeShape}
 }
 

@@ -14,7 +14,7 @@ const (
 	minLeafTaskWrites = 1024
 	// tasksPerWorker evens out tasks of unequal cost, and workers that start late.
 	tasksPerWorker = 4
-	// taskWrites is a compromise: a task's nodes are hashed together, so they must fill the lanes, and stay in the CPU's cache until then.
+	// taskWrites is enough for the cache misses of a level to overlap, and keeps a task's nodes in the CPU's cache.
 	taskWrites = 64
 )
 

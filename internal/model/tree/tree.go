@@ -34,9 +34,16 @@ type Tree struct {
 // subtree is the canonical tree of a run of entries. Its node is nil if the run is empty.
 type subtree struct {
 	node *node
-	// hash is zero until the builder computes it (see hashing.go).
+	// hash is zero until a parent or a Tree needs it. A node that its own build takes apart again is thus never hashed.
 	hash  Hash
 	shape shape
+}
+
+// completeHash sets hash, unless the subtree has one or is empty.
+func (t *subtree) completeHash() {
+	if t.hash == (Hash{}) && t.node != nil {
+		t.hash = t.node.computeHash()
+	}
 }
 
 // New returns an empty tree whose node boundaries depend on seed.

@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package shabatch
-
-const hasLanes = false
-
-func compressLanes(*laneSet, int) {}
