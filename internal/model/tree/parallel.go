@@ -9,13 +9,13 @@ import (
 
 const (
 	// minWorkerWrites is the least number of scattered writes that pays for one more goroutine, and its wakeup.
-	minWorkerWrites = 64
+	minWorkerWrites = 48
 	// minLeafTaskWrites is the same for writes into one leaf, which cost far less each.
 	minLeafTaskWrites = 1024
 	// tasksPerWorker evens out tasks of unequal cost, and workers that start late.
 	tasksPerWorker = 4
 	// taskWrites is enough for the cache misses of a level to overlap, and keeps a task's nodes in the CPU's cache.
-	taskWrites = 64
+	taskWrites = 32
 )
 
 // runTasks is runTasksOn all Ps.
