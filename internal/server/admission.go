@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"strings"
 	"sync"
 
 	"holloway.example/rootcast/internal/model/wire"
@@ -16,8 +17,13 @@ type sharedAdmissionQueue struct {
 
 // DescribeMergedCommit takes an encoded merged commit. The result does not alias it.
 func DescribeMergedCommit(body []byte) flow.MergedCommit {
-	user, barrier, firstKey := wire.ScanMergedCommit(body)
-	return flow.MergedCommit{User: user, Barrier: barrier, FirstKey: firstKey, ByteCount: len(body)}
+	var highestKey string
+	user, barrier := wire.ScanMergedCommit(body, func(key string) {
+		if flow.CompareRankKeys(key, highestKey) > 0 {
+			highestKey = key
+		}
+	})
+	return flow.MergedCommit{User: user, Barrier: []byte(barrier), HighestKey: strings.Clone(highestKey), ByteCount: len(body)}
 }
 
 // forwardMergedCommit is committer.forward for a merged commit at a member.

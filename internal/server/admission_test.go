@@ -20,8 +20,7 @@ type admissionHost struct {
 func (h *admissionHost) Post(task func()) { h.Defer(task) }
 
 func (h *admissionHost) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) func() {
-	_, _, key := wire.ScanMergedCommit(message.Body)
-	h.keys, h.callbacks = append(h.keys, string(key)), append(h.callbacks, done)
+	h.keys, h.callbacks = append(h.keys, DescribeMergedCommit(message.Body).HighestKey), append(h.callbacks, done)
 	return nil
 }
 

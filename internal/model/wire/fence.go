@@ -96,16 +96,20 @@ func IsMergedBody(body []byte) bool {
 	return conditionCount == 0 && operationCount == 1 && kind == uint64(operationMerged)
 }
 
-// ScanMergedCommit returns the User, the barrier's name and the first key of the first part of an encoded merged commit.
-// The results are arbitrary if body is malformed.
-func ScanMergedCommit(body []byte) (user uint32, name, firstKey []byte) {
+// ScanMergedCommit returns the User and the barrier's name of an encoded merged commit, and passes the first key of each part to visitKey.
+// The name and the keys alias body. They are arbitrary if it is malformed.
+func ScanMergedCommit(body []byte, visitKey func(key string)) (user uint32, name string) {
 	head, _ := visitCommit(body, func(kv.Condition) {}, func(merged kv.Operation, _ int) {
-		var firstPart []byte
-		(&Codec{buffer: merged.Value, isDecoding: true, isImmutable: true}).Bytes(&firstPart)
-		_, firstKey = ScanCommit(firstPart)
-		name = []byte(merged.Key)
+		name = merged.Key
+		for parts := (Codec{buffer: merged.Value, isDecoding: true, isImmutable: true}); len(parts.buffer) > 0; {
+			var part []byte
+			parts.Bytes(&part)
+			if key, exists := peekCommitKey(&Codec{buffer: part, isDecoding: true, isImmutable: true}); exists {
+				visitKey(key)
+			}
+		}
 	})
-	return head.User, name, firstKey
+	return head.User, name
 }
 
 // MergedResult is the CommitReply.Results of a merged commit.

@@ -66,7 +66,7 @@ func (l *burstLeader) sendCommit(window *BurstWindow, rank int) {
 	l.schedule(l.drawHopDelay(), func() {
 		l.waitingCount++
 		if l.maxWaitCount = max(l.maxWaitCount, l.waitingCount); l.queue.IsFull() {
-			l.queue.Push(MergedCommit{FirstKey: fmt.Append(nil, rank), ByteCount: mergedCommitBytes}, execute)
+			l.queue.Push(MergedCommit{HighestKey: fmt.Sprint(rank), ByteCount: mergedCommitBytes}, execute)
 		} else {
 			execute(l.queue.Admit(mergedCommitBytes, l.now))
 		}
@@ -137,7 +137,7 @@ func TestAdmissionLimitGrowsUnderLastingJitter(t *testing.T) {
 type serialQueue struct {
 	AdmissionQueue
 	open Admission
-	// lastKey is the FirstKey of open.
+	// lastKey is the HighestKey of open.
 	lastKey string
 }
 
@@ -148,7 +148,7 @@ func newSerialQueue() *serialQueue {
 }
 
 func (q *serialQueue) pushCommit(barrier, key string) {
-	q.Push(MergedCommit{Barrier: []byte(barrier), FirstKey: []byte(key), ByteCount: mergedCommitBytes}, func(admission Admission) { q.open, q.lastKey = admission, key })
+	q.Push(MergedCommit{Barrier: []byte(barrier), HighestKey: key, ByteCount: mergedCommitBytes}, func(admission Admission) { q.open, q.lastKey = admission, key })
 }
 
 func (q *serialQueue) admitNextKey() string {

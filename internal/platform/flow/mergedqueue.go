@@ -1,20 +1,22 @@
 package flow
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sort"
+	"strings"
 )
 
 // mergedUnitBytes of a commit take one turn of the fair queue.
 const mergedUnitBytes = 4 << 10
 
-// MergedCommit describes a commit for a MergedQueue, which retains FirstKey.
+// MergedCommit describes a commit for a MergedQueue, which retains its slices.
 type MergedCommit struct {
-	User              uint32
-	Barrier, FirstKey []byte
-	ByteCount         int
+	User    uint32
+	Barrier []byte
+	// HighestKey is the maximum of its parts' keys by CompareRankKeys. The minimum would depend on how many of a node's ranks an earlier commit took.
+	HighestKey string
+	ByteCount  int
 }
 
 // MergedQueue holds merged commits. Barriers take turns, as the keys of a FairQueue do. A barrier's commits leave in the order of
@@ -40,7 +42,7 @@ type barrierQueue[Item any] struct {
 
 type queuedCommit[Item any] struct {
 	item      Item
-	firstKey  []byte
+	key       string
 	byteCount int
 	// pushOffset is MergedQueue.poppedBytes at its Push.
 	pushOffset int64
@@ -61,8 +63,8 @@ func (q *MergedQueue[Item]) Push(commit MergedCommit, item Item) {
 		queue = &barrierQueue[Item]{key: key}
 		q.barriers[key] = queue
 	}
-	added := &queuedCommit[Item]{item: item, firstKey: commit.FirstKey, byteCount: commit.ByteCount, pushOffset: q.poppedBytes}
-	index := sort.Search(len(queue.byKey), func(index int) bool { return compareRankKeys(queue.byKey[index].firstKey, commit.FirstKey) > 0 })
+	added := &queuedCommit[Item]{item: item, key: commit.HighestKey, byteCount: commit.ByteCount, pushOffset: q.poppedBytes}
+	index := sort.Search(len(queue.byKey), func(index int) bool { return CompareRankKeys(queue.byKey[index].key, commit.HighestKey) > 0 })
 	queue.byKey, queue.byAge = slices.Insert(queue.byKey, index, added), append(queue.byAge, added)
 	q.turns.Push(commit.User, commit.Barrier, 1+commit.ByteCount/mergedUnitBytes, queue)
 }
@@ -90,10 +92,10 @@ func (q *MergedQueue[Item]) Pop(maxWaitedBytes int64) (item Item, byteCount int,
 	return item, byteCount, waitedBytes
 }
 
-// compareRankKeys orders keys that differ only in a decimal number by that number, which is the order in which ranks tend to start.
-func compareRankKeys(left, right []byte) int {
+// CompareRankKeys orders keys that differ only in a decimal number by that number, which is the order in which ranks tend to start.
+func CompareRankKeys(left, right string) int {
 	if len(left) != len(right) {
 		return cmp.Compare(len(left), len(right))
 	}
-	return bytes.Compare(left, right)
+	return strings.Compare(left, right)
 }
