@@ -80,8 +80,9 @@ type arrivalSet struct {
 	lastListingCall uint64
 	timer           event.Timer
 	nextRenewalTime time.Duration
-	// callTimer, which is nil until it is needed, delays a scheduled call until nextCallTime.
+	// callTimer, which is nil until it is needed, delays a scheduled call until nextCallTime. isDelayed is set while it runs.
 	callTimer              event.Timer
+	isDelayed              bool
 	openTime, nextCallTime time.Duration
 	// callTimeout becomes slowArrivalSetCallTimeout once a call has failed later than the next renewal.
 	callTimeout time.Duration
@@ -163,12 +164,21 @@ func (h *arrivalSet) scheduleCall() {
 	if h.callTimer == nil {
 		h.callTimer = h.table.loop.NewTimer(h.enqueueCall)
 	}
+	h.isDelayed = true
 	h.callTimer.Reset(delay)
+}
+
+// skipCallDelay makes the scheduled call now, unless it waits for the clients of expired fences.
+func (h *arrivalSet) skipCallDelay() {
+	if h.isDelayed && !h.isPostponed {
+		h.callTimer.Stop()
+		h.enqueueCall()
+	}
 }
 
 // enqueueCall makes the call at the end of the current batch of events.
 func (h *arrivalSet) enqueueCall() {
-	h.table.scheduled = append(h.table.scheduled, h)
+	h.isDelayed, h.table.scheduled = false, append(h.table.scheduled, h)
 	h.table.throttle.trigger()
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -28,7 +29,7 @@ type fenceKey struct {
 	user uint32
 }
 
-// fenceGroup collects the parts of one barrier and user. It sends them when they fill a merged commit, or when it has no open one.
+// fenceGroup collects the parts of one barrier and user. It sends them when they fill a merged commit, when it has no open one, and when one ends.
 type fenceGroup struct {
 	key    fenceKey
 	unsent []fence
@@ -36,6 +37,8 @@ type fenceGroup struct {
 	unsentBytes, openCount int
 	// isScheduled is set while the group is in fenceTable.scheduled.
 	isScheduled bool
+	// hasFilledCommit is set from a full merged commit until the group has no part left.
+	hasFilledCommit bool
 }
 
 // fenceTable merges the writes of fences, and passes their ranks to the arrivalSetTable. See wire.Fence.
@@ -139,6 +142,7 @@ func (t *fenceTable) addPart(r *Request, message *wire.Fence) *fenceGroup {
 	}
 	partBytes := binary.MaxVarintLen16 + len(body)
 	if group.unsentBytes+partBytes > maxMergedPartBytes {
+		group.hasFilledCommit = true
 		t.sendParts(group)
 		t.groups[key] = group // A failure may have removed it.
 	}
@@ -149,14 +153,10 @@ func (t *fenceTable) addPart(r *Request, message *wire.Fence) *fenceGroup {
 	r.retain()
 	r.enterStage(stageQueue)
 	group.unsent, group.unsentBytes = append(group.unsent, added), group.unsentBytes+partBytes
-	t.scheduleIfIdle(group)
-	return group
-}
-
-func (t *fenceTable) scheduleIfIdle(group *fenceGroup) {
 	if group.openCount == 0 {
 		t.scheduleGroup(group)
 	}
+	return group
 }
 
 func (t *fenceTable) scheduleGroup(group *fenceGroup) {
@@ -181,13 +181,18 @@ func (t *fenceTable) sendParts(group *fenceGroup) {
 	merged := &mergedCommit{table: t, key: group.key, id: wire.NewGroupID(wire.ComputeMergeGroup(t.mergerID, group.key.name), t.lastSequence), parts: parts}
 	merged.submit(func(reply wire.Message) {
 		group.openCount--
-		t.scheduleIfIdle(group)
-		t.finishParts(group.key.name, merged.parts, reply)
+		t.scheduleGroup(group)
+		arrivals := t.finishParts(group.key.name, merged.parts, reply)
+		// No further ranks are known to follow a burst, so the round may wait only for this call.
+		if group.hasFilledCommit && group.openCount == 0 && len(group.unsent) == 0 && arrivals != nil {
+			group.hasFilledCommit = false
+			arrivals.skipCallDelay()
+		}
 	})
 }
 
-// finishParts takes the wire.CommitReply or wire.Error of the merged commit of sent.
-func (t *fenceTable) finishParts(name string, sent []fence, message wire.Message) {
+// finishParts takes the wire.CommitReply or wire.Error of the merged commit of sent. It returns the arrival set of the last rank that arrived, or nil.
+func (t *fenceTable) finishParts(name string, sent []fence, message wire.Message) (arrivals *arrivalSet) {
 	var result wire.MergedResult
 	reply, isApplied := message.(*wire.CommitReply)
 	if isApplied {
@@ -211,10 +216,12 @@ func (t *fenceTable) finishParts(name string, sent []fence, message wire.Message
 			// The call may have ended with that round, so only its client can arrive in this one.
 			replyWithoutArrival(r, result.Round, reply)
 		case !r.isFinished:
-			t.startArrival(part, &wire.Arrive{Name: name, Round: result.Round, Size: part.size, Ranks: []uint32{part.rank}, Ticket: part.ticket}, reply)
+			arrival := wire.Arrive{Name: name, Round: result.Round, Size: part.size, Ranks: []uint32{part.rank}, Ticket: part.ticket}
+			arrivals = cmp.Or(t.startArrival(part, &arrival, reply), arrivals)
 		}
 		r.Release()
 	}
+	return arrivals
 }
 
 // replyWithoutArrival tells the client that its writes were applied, and that it must arrive at round itself.
@@ -222,17 +229,18 @@ func replyWithoutArrival(r *Request, round uint64, merged *wire.CommitReply) {
 	r.reply(&wire.FenceReply{Version: merged.Version, LogIndex: merged.LogIndex, Round: round, Arrival: wire.ArriveReply{Outcome: wire.BarrierTimedOut}})
 }
 
-// startArrival leaves the arrival to the client if it cannot count here. The client's wire.Arrive then gets the error.
-func (t *fenceTable) startArrival(part fence, message *wire.Arrive, merged *wire.CommitReply) {
+// startArrival returns nil if the arrival cannot count here, and leaves it to the client. The client's wire.Arrive then gets the error.
+func (t *fenceTable) startArrival(part fence, message *wire.Arrive, merged *wire.CommitReply) *arrivalSet {
 	r, now := part.request, t.requests.loop.TurnTime()
 	account := r.connection.account
 	if part.arrivalDeadline <= now || account != nil && account.access.CheckWrite(message.Name) != nil || t.arrivalSets.checkArrival(r, message) != nil {
 		replyWithoutArrival(r, message.Round, merged)
-		return
+		return nil
 	}
 	added := t.arrivalSets.addArrival(r, message, part.arrivalDeadline)
 	if h := added.arrivalSet; h.fenceDeadline <= now {
 		h.fenceDeadline = added.deadline
 	}
 	added.fenceVersion, added.deadline = merged.Version, min(added.deadline, added.arrivalSet.fenceDeadline)
+	return added.arrivalSet
 }
