@@ -19,24 +19,27 @@ var (
 	fenceRelayCount = flag.Int("relays", exascale.RelayCount, "relays of BenchmarkFence")
 	fenceLeafCount  = flag.Int("leaves", exascale.LeavesPerRelay, "leaves of each relay in BenchmarkFence and BenchmarkExchange")
 	fenceRankCount  = flag.Int("ranks", 84, "ranks on each leaf in BenchmarkFence")
-	fenceSpread     = flag.Duration("spread", 100*time.Millisecond, "time over which the ranks of BenchmarkFence start")
+	fenceSpread     = flag.Duration("spread", 100*time.Millisecond, "time over which the nodes of BenchmarkFence start")
+	secondRankCount = flag.Int("second-ranks", 0, "ranks on each leaf of a second job, which starts later in BenchmarkFence")
 	fenceLinkRate   = flag.Float64("link-rate", 1250e6, "bytes a second of each link in BenchmarkFence")
 	hasStealTime    = flag.Bool("steal", false, "give every host steal time in BenchmarkFence")
 )
 
 const (
-	fenceBarrierName = "job/large-exchange/addresses"
+	// The ranks of one node start within nodeStartTime, in random order.
+	nodeStartTime  = 2 * time.Millisecond
+	secondJobDelay = 200 * time.Millisecond
 	// A job of one rank starts beside the large one in each smallJobInterval.
 	smallJobInterval = 2 * time.Millisecond
 )
 
 // fence publishes the address of rank, and calls done when the barrier releases it.
-func (c *client) fence(name string, rank, size int, done func()) {
-	cluster := c.load.cluster
+func (c *client) fence(job string, rank, size int, done func()) {
+	cluster, name, key := c.load.cluster, fmt.Sprintf("job/%s/addresses", job), fmt.Sprintf("job/%s/%d/address", job, rank)
 	body := wire.CommitBody{
 		ID:          wire.NewPartID(wire.ComputeMergeGroup(c.mergerID, name), wire.CommitID{Sequence: uint64(rank)}),
 		RecentIndex: c.logIndex,
-		Txn:         kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: string(formatAddressKey(rank)), Value: cluster.DrawValue(addressBytes)}}},
+		Txn:         kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: key, Value: cluster.DrawValue(addressBytes)}}},
 	}
 	request := &wire.Fence{
 		Commit: wire.Commit{Timeout: wire.MaxFenceTimeout, Body: c.load.codec.Append(nil, &body)},
@@ -58,6 +61,24 @@ func (c *client) fence(name string, rank, size int, done func()) {
 	c.call(request, &reply, finishArrival)
 }
 
+// startJob places ranksPerLeaf ranks on the leaves in turn, and calls done once all are released.
+func startJob(c *Cluster, job string, ranksPerLeaf int, done func()) {
+	size := len(c.Leaves) * ranksPerLeaf
+	waitingCount := size
+	for leafIndex := range c.Leaves {
+		nodeDelay := c.DrawDuration(0, *fenceSpread+1)
+		for rank := leafIndex; rank < size; rank += len(c.Leaves) {
+			c.Schedule(nodeDelay+c.DrawDuration(0, nodeStartTime), func() {
+				c.load.clients[leafIndex].fence(job, rank, size, func() {
+					if waitingCount--; waitingCount == 0 {
+						done()
+					}
+				})
+			})
+		}
+	}
+}
+
 // BenchmarkFence reports the simulated time and traffic of a large job's fence. See journal/fence-at-scale.md.
 func BenchmarkFence(b *testing.B) {
 	scale := Scale{
@@ -74,27 +95,25 @@ func BenchmarkFence(b *testing.B) {
 		}
 		c.Run(time.Second)
 		startTime, leader, before := c.Now(), c.FindLeader(), c.SumCounters()
-		sentBytes, size := leader.Machine.SentBytes, len(c.Leaves)**fenceRankCount
-		waitingCount := size
-		for rank := range size {
-			c.Schedule(c.DrawDuration(0, *fenceSpread+1), func() {
-				c.load.clients[rank%len(c.Leaves)].fence(fenceBarrierName, rank, size, func() { waitingCount-- })
-			})
-		}
+		sentBytes, isReleased := leader.Machine.SentBytes, false
+		startJob(c, "large-exchange", *fenceRankCount, func() { isReleased = true })
+		c.Schedule(secondJobDelay, func() {
+			startJob(c, "second-exchange", *secondRankCount, func() { b.ReportMetric((c.Now() - startTime - secondJobDelay).Seconds(), "second-fence-s") })
+		})
 		var smallJobTimes []time.Duration
 		var startSmallJob func()
 		startSmallJob = func() {
 			jobStartTime := c.Now()
-			c.load.clients[c.Random.IntN(len(c.Leaves))].fence(fmt.Sprintf("job/%d/addresses", jobStartTime), 0, 1, func() {
+			c.load.clients[c.Random.IntN(len(c.Leaves))].fence(fmt.Sprint(int64(jobStartTime)), 0, 1, func() {
 				smallJobTimes = append(smallJobTimes, c.Now()-jobStartTime)
 			})
-			if waitingCount > 0 {
+			if !isReleased {
 				c.Schedule(smallJobInterval, startSmallJob)
 			}
 		}
 		startSmallJob()
-		if !c.RunUntil(time.Minute, func() bool { return waitingCount == 0 }) {
-			b.Fatalf("%d of %d ranks still wait after a minute", waitingCount, size)
+		if !c.RunUntil(time.Minute, func() bool { return isReleased }) {
+			b.Fatal("ranks still wait after a minute")
 		}
 		endTime, after := c.Now(), c.SumCounters()
 		b.ReportMetric((endTime - startTime).Seconds(), "fence-s")
