@@ -44,6 +44,9 @@ var (
 	errHedged       = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was sent through two relays, and one did not report its outcome")
 )
 
+// largeJobWindowCount makes two concurrent large jobs rarely share a window. It is fixed, so that many barriers cannot multiply the bytes in flight.
+const largeJobWindowCount = 8
+
 // commitTable paces, forwards and hedges commits.
 type commitTable struct {
 	loop     event.Loop
@@ -53,9 +56,10 @@ type commitTable struct {
 	isTop    bool
 	refusals refusalCache
 	window   flow.Window
-	// The leader may hold a large job's commits for many round trips, so small jobs have a window of their own.
-	smallJobWindow, largeJobWindow flow.BurstWindow
-	hedgeGate                      flow.HedgeGate
+	// The leader may hold a large job's commits for many round trips, so other jobs must not wait for that window.
+	// Small jobs share the first window, and the hash of a large job's barrier selects one of the others.
+	burstWindows [1 + largeJobWindowCount]flow.BurstWindow
+	hedgeGate    flow.HedgeGate
 	// commits holds the open calls by the hash of their bodies. The links' limits bound it.
 	commits map[xxh3.Uint128]*forwardedCommit
 	// hedgeableBytes is the total size of their copied bodies.
@@ -101,8 +105,9 @@ type commitCost struct {
 func (t *commitTable) measureCost(body []byte) (cost commitCost) {
 	if parent := t.upstream.Parent(); (t.isTop || parent != nil && !parent.IsToRelay()) && len(body) <= wire.MaxSmallCommitBytes {
 		if cost.unitCount = 1 + len(body)/commitUnitBytes; wire.IsMergedBody(body) {
-			if cost.mergedBytes, cost.burstWindow = len(body), &t.smallJobWindow; wire.IsLargeJobBody(body) {
-				cost.burstWindow = &t.largeJobWindow
+			cost.mergedBytes, cost.burstWindow = len(body), &t.burstWindows[0]
+			if name, isLarge := wire.PeekLargeJobBarrier(body); isLarge {
+				cost.burstWindow = &t.burstWindows[1+xxh3.HashString(name)%largeJobWindowCount]
 			}
 		}
 	}
@@ -115,8 +120,9 @@ func (t *commitTable) setPaused(isPaused bool) {
 		t.refusals = refusalCache{}
 	}
 	t.window.SetPaused(isPaused)
-	t.smallJobWindow.SetPaused(isPaused)
-	t.largeJobWindow.SetPaused(isPaused)
+	for index := range t.burstWindows {
+		t.burstWindows[index].SetPaused(isPaused)
+	}
 }
 
 // PaceCommit implements server.BrokerBackend.

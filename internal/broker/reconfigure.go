@@ -68,7 +68,9 @@ func (b *Broker) configureWindows() {
 	commits.window.SetMinLimit(minLimit)
 	commits.window.Overload.MinBacklogCount = minLimit * max(b.config.MemberChildCount, 1)
 	minLimitBytes := cmp.Or(b.config.MinCommitWindow*minWindowUnitBytes, minBurstBytes/max(b.config.MemberChildCount, minBurstSenderCount))
-	commits.smallJobWindow.MinLimitBytes, commits.largeJobWindow.MinLimitBytes = minLimitBytes, minLimitBytes
+	for index := range commits.burstWindows {
+		commits.burstWindows[index].MinLimitBytes = minLimitBytes
+	}
 	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), minLimit*fetchRatio, isBelowRelay)
 }
 

@@ -58,11 +58,13 @@ func (id *CommitID) MarkJobSize(byteCount int) {
 	}
 }
 
-// IsLargeJobBody reports whether an encoded merged commit got a large size from MarkJobSize.
-func IsLargeJobBody(body []byte) bool {
+// PeekLargeJobBarrier returns the barrier's name if an encoded merged commit got a large size from MarkJobSize. The name aliases body.
+func PeekLargeJobBarrier(body []byte) (name string, isLarge bool) {
 	var head CommitBody
-	head.codeHead(&Codec{buffer: body, isDecoding: true})
-	return head.ID.Sequence&largeJobFlag != 0
+	if head.codeHead(&Codec{buffer: body, isDecoding: true}); head.ID.Sequence&largeJobFlag == 0 {
+		return "", false
+	}
+	return peekCommitKey(&Codec{buffer: body, isDecoding: true, isImmutable: true})
 }
 
 // NewPartID turns a client's own ID into that of a part of group.
