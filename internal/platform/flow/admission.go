@@ -8,9 +8,9 @@ import (
 const (
 	// defaultMinAdmittedBytes are about 3 ms of a member's work, or 5 ms of the leader's output at 200 MB/s.
 	defaultMinAdmittedBytes = 256 << 10
-	// maxOvertakingBytes bounds the commits that are admitted while an older one of their barrier waits. That one holds
-	// its broker's BurstWindow, for which the broker's other large jobs wait.
-	maxOvertakingBytes = 6 << 20
+	// maxOvertakingBytes bounds the commits that are admitted while an older one of their barrier waits. Each broker
+	// has such a commit, and its keys are adjacent to no others in its build, so this is many times targetWaitedBytes.
+	maxOvertakingBytes = 8 * targetWaitedBytes
 )
 
 // Admission is a commit that an AdmissionQueue has admitted.

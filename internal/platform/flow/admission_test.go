@@ -115,8 +115,8 @@ func TestAdmissionBoundsBothQueuesNearFullThroughput(t *testing.T) {
 		if len(l.backlogs) != commitCount || l.now > maxDuration || backlog > maxBacklog {
 			t.Errorf("%s: %d commits took %v with a median backlog of %v, expected %d in %v with at most %v", name, len(l.backlogs), l.now, backlog, commitCount, maxDuration, maxBacklog)
 		}
-		if waitingBytes := l.maxWaitCount * mergedCommitBytes; waitingBytes > 2*maxOvertakingBytes {
-			t.Errorf("%s: %d bytes waited at the leader, expected at most %d", name, waitingBytes, 2*maxOvertakingBytes)
+		if waitingBytes := l.maxWaitCount * mergedCommitBytes; waitingBytes > 4*targetWaitedBytes {
+			t.Errorf("%s: %d bytes waited at the leader, expected at most %d", name, waitingBytes, 4*targetWaitedBytes)
 		}
 	}
 }

@@ -3,7 +3,7 @@ package flow
 import "math"
 
 // targetWaitedBytes keeps the leader's AdmissionQueue long enough to sort, and to cover the stalls of brokers.
-const targetWaitedBytes = maxOvertakingBytes / 2
+const targetWaitedBytes = 3 << 20
 
 // BurstWindow bounds the bytes of merged commits that a broker has in flight to the leader. Its limit grows while requests wait
 // here and the leader reports an Admission.WaitedBytes below targetWaitedBytes, and otherwise shrinks, down to one request.
