@@ -118,3 +118,22 @@ func TestRecallWithAnUnknownOutcomeIsRetryable(t *testing.T) {
 	w.answerCommit(w.member, nil, kv.ErrOutcomeUnknown)
 	_ = c.expectError(id, kv.CodeUnavailable)
 }
+
+func TestHeldCommitOfALargeJobDelaysOnlyThatJob(t *testing.T) {
+	w := startFenceWorld(t)
+	c := w.connect("relay")
+	for _, test := range []struct {
+		name                string
+		size, expectedCount int
+	}{{"first/start", 1000, 1}, {"second/start", 1000, 2}, {"small/start", 2, 3}} {
+		// Three parts fill more than one merged commit.
+		for range 3 {
+			put := kv.Operation{Kind: kv.OperationPut, Key: "key", Value: make([]byte, wire.MaxPartBytes-100)}
+			body := new(wire.Codec).Append(nil, &wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{put}}})
+			c.send(&wire.Fence{Commit: wire.Commit{Timeout: wire.MaxFenceTimeout, Body: body}, Name: test.name, Size: uint32(test.size), Ticket: 1})
+		}
+		if w.Run(100 * time.Millisecond); w.member.commitCount != test.expectedCount {
+			t.Errorf("the member has %d commits after the fences of %s, expected %d", w.member.commitCount, test.name, test.expectedCount)
+		}
+	}
+}

@@ -67,3 +67,19 @@ func TestMemberAdmitsMergedCommitsByKeyAndDropsAbandonedOnes(t *testing.T) {
 		t.Errorf("%d bytes are pending and IsFull = %t after the last reply, expected 0 and false", pendingBytes, isFull)
 	}
 }
+
+func TestMergedCommitIsDescribedByItsHighestKey(t *testing.T) {
+	var codec wire.Codec
+	var parts []byte
+	for _, key := range []string{"a/9", "a/10", "a/8"} {
+		part := codec.Append(nil, &wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: key}}}})
+		parts = append(append(parts, byte(len(part))), part...)
+	}
+	for trailer, description := range map[string]string{"": "complete parts", "\x00": "an empty part", "\x7f": "a truncated part"} {
+		body := codec.Append(nil, &wire.CommitBody{User: 7, Txn: wire.NewMergedTxn("start", append(slices.Clip(parts), trailer...))})
+		described := DescribeMergedCommit(body)
+		if clear(body); described.HighestKey != "a/10" || string(described.Barrier) != "start" || described.User != 7 {
+			t.Errorf("a commit with %s is described as %+v, expected user 7, barrier start and key a/10", description, described)
+		}
+	}
+}

@@ -121,3 +121,46 @@ func BenchmarkRank(b *testing.B) {
 		})
 	}
 }
+
+// burstHost holds merged commits, and counts the callers of arrival sets.
+type burstHost struct {
+	*barrierHost
+	commitCallbacks []func(*wire.CommitReply, error)
+	callerCount     int
+}
+
+func (h *burstHost) Commit(_ *wire.Commit, done func(*wire.CommitReply, error)) func() {
+	h.commitCallbacks = append(h.commitCallbacks, done)
+	return nil
+}
+
+func (h *burstHost) Arrive(message *wire.ArrivalSets, _ func(*wire.ArriveReply, error)) {
+	h.callerCount += len(message.ArrivalSets[0].Callers)
+}
+
+func (h *burstHost) answerCommit(index int) {
+	h.runRound(1, func(uint32) {
+		h.commitCallbacks[index](&wire.CommitReply{Version: 1, Results: wire.MergedResult{}.Pack()}, nil)
+	})
+}
+
+func TestEndOfABurstWaitsForNoEarlierCommitAndNoTimer(t *testing.T) {
+	const size = 200
+	h, body := &burstHost{barrierHost: newBarrierHost(func() time.Duration { return 1 })}, newPartBody()
+	h.server = New(h, h, Options{})
+	h.server.SetStore(1, Snapshot{}, 1)
+	h.client = h.connectPeer(event.Peer{Role: event.RoleLocal})
+	h.runRound(size, func(rank uint32) {
+		h.sendRequest(rank, &wire.Fence{Commit: wire.Commit{Timeout: time.Second, Body: body}, Name: "b", Rank: rank, Size: size, Ticket: 1})
+	})
+	if h.answerCommit(0); len(h.commitCallbacks) != 3 {
+		t.Fatalf("%d merged commits were sent by the first reply, expected the first, a full one and the remainder", len(h.commitCallbacks))
+	}
+	firstCallerCount := h.callerCount
+	if h.answerCommit(1); h.callerCount != firstCallerCount {
+		t.Errorf("%d callers were sent within the call interval while a commit was open, expected none", h.callerCount-firstCallerCount)
+	}
+	if h.answerCommit(2); h.callerCount != size {
+		t.Errorf("%d callers were sent by the last reply, expected %d", h.callerCount, size)
+	}
+}
