@@ -270,6 +270,7 @@ func (h *arrivalSet) sendCall() {
 			message.Callers = append(message.Callers, wire.NewCaller(rank, unsent.ticket))
 		}
 	}
+	slices.Sort(message.Callers) // Otherwise every member sorts them in series.
 	message.TTL, message.IsProvisional, message.IsConfirmed = min(h.latestDeadline-now, wire.MaxArrivalSetTTL), h.isProvisional, h.isChallenged
 	h.sentCount, h.isChallenged, h.nextCallTime = len(h.arrivals), false, now+h.computeCallInterval(now)
 	h.timer.Reset(max(min(h.nextRenewalTime, h.earliestDeadline)-now, 0))

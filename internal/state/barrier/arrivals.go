@@ -64,7 +64,8 @@ func compareArrivalSetDeadlines(a, b arrivalSetDeadline) int {
 //
 // Invariant: the round's bitset has exactly the ranks of the arrival sets' callers.
 type roundArrivals struct {
-	byID      *btreemap.BTreeMap[uint64, arrivalSet]
+	// byID has pointers to immutable values, because each Publish makes the next writes copy their nodes.
+	byID      *btreemap.BTreeMap[uint64, *arrivalSet]
 	deadlines *btreemap.BTreeMap[arrivalSetDeadline, struct{}]
 	// duplicateCounts holds, by rank, the number of its arrival sets beyond the first.
 	duplicateCounts     map[uint32]int
@@ -73,7 +74,7 @@ type roundArrivals struct {
 
 // All rounds share these, because a free list of its own would be most of a small round's memory.
 var (
-	arrivalSetFreeList         = btreemap.NewFreeList[uint64, arrivalSet](0)
+	arrivalSetFreeList         = btreemap.NewFreeList[uint64, *arrivalSet](0)
 	arrivalSetDeadlineFreeList = btreemap.NewFreeList[arrivalSetDeadline, struct{}](0)
 )
 
@@ -107,16 +108,23 @@ func convertRanks(ranks []uint32) []wire.Caller {
 	return callers
 }
 
+func (r *Round) findArrivalSet(id uint64) (arrivalSet, bool) {
+	if _, stored, exists := r.arrivalSets.byID.Get(id); exists {
+		return *stored, true
+	}
+	return arrivalSet{}, false
+}
+
 func (r *Round) listArrivalSets() []arrivalSet {
 	arrivalSets := make([]arrivalSet, 0, r.arrivalSets.byID.Len())
 	for _, stored := range r.arrivalSets.byID.Ascend(btreemap.Min[uint64](), btreemap.Max[uint64]()) {
-		arrivalSets = append(arrivalSets, stored)
+		arrivalSets = append(arrivalSets, *stored)
 	}
 	return arrivalSets
 }
 
 func (r *Round) mergeArrivalSet(received *wire.ArrivalSet, now, barrierTime time.Duration, level replicated.Level) {
-	_, stored, exists := r.arrivalSets.byID.Get(received.ID)
+	stored, exists := r.findArrivalSet(received.ID)
 	if received.Epoch < stored.epoch {
 		return
 	}
@@ -145,6 +153,9 @@ func (r *Round) mergeArrivalSet(received *wire.ArrivalSet, now, barrierTime time
 
 // uniteCallers returns the sorted union, and modifies neither argument. Only added, which is usually short, needs sorting.
 func uniteCallers(sorted, added []wire.Caller) []wire.Caller {
+	if slices.Equal(sorted, added) {
+		return sorted // A renewal usually repeats the callers.
+	}
 	union := make([]wire.Caller, 0, len(sorted)+len(added))
 	// The output never overtakes this tail of itself.
 	tail := union[len(sorted):cap(union)]
@@ -166,8 +177,9 @@ func (r *Round) emptyArrivalSet(stored arrivalSet, endTime time.Duration) {
 }
 
 func (r *Round) storeArrivalSet(next arrivalSet) {
-	_, previous, isReplaced := r.arrivalSets.byID.ReplaceOrInsert(next.id, next)
-	if isReplaced {
+	var previous arrivalSet
+	if _, replaced, isReplaced := r.arrivalSets.byID.ReplaceOrInsert(next.id, &next); isReplaced {
+		previous = *replaced
 		r.unindexArrivalSet(previous)
 	}
 	r.arrivalSets.deadlines.ReplaceOrInsert(arrivalSetDeadline{next.deadline, next.id}, struct{}{})
@@ -250,7 +262,7 @@ func (r *Round) replaceCallers(arrivalSetID uint64, rank uint32, removed, added 
 func (r *Round) expireArrivalSets(now time.Duration) bool {
 	for r.arrivalSets.byID.Len() > 0 && r.deadline <= now {
 		earliest, _, _ := r.arrivalSets.deadlines.Min()
-		if _, due, _ := r.arrivalSets.byID.Get(earliest.id); len(due.callers) > 0 {
+		if due, _ := r.findArrivalSet(earliest.id); len(due.callers) > 0 {
 			r.emptyArrivalSet(due, now)
 		} else {
 			r.arrivalSets.byID.Delete(due.id)

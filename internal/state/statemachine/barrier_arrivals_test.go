@@ -272,6 +272,34 @@ func BenchmarkLargeBarrier(b *testing.B) {
 	requireEqual(b, "completed round count", d.version, uint64(b.N))
 }
 
+// BenchmarkRenewedBarrier is a round of 1M ranks that outlasts one renewal. Each of 12,000 brokers sends one caller, then the others, and then all.
+func BenchmarkRenewedBarrier(b *testing.B) {
+	const brokerCount, size, brokersPerEntry = 12_000, 1_008_000, 60
+	d, callers := newArrivalSetDriver(Limits{}), make([][]wire.Caller, brokerCount)
+	for rank := range uint32(size) {
+		callers[rank%brokerCount] = append(callers[rank%brokerCount], wire.NewCaller(rank, replicated.HashNumbers(uint64(rank))))
+	}
+	for b.Loop() {
+		b.StopTimer()
+		var batches [][]byte
+		for step, bounds := range [][2]int{{0, 1}, {1, size/brokerCount - 1}, {0, size/brokerCount - 1}, {size/brokerCount - 1, size / brokerCount}} {
+			for chunk := range slices.Chunk(callers, brokersPerEntry) {
+				message := wire.ArrivalSets{Name: "b", Round: d.readRound("b"), Size: size}
+				for _, listed := range chunk {
+					set := wire.ArrivalSet{ID: replicated.HashNumbers(uint64(listed[0])), TTL: wire.MaxArrivalSetTTL - time.Duration(4-step), Callers: listed[bounds[0]:bounds[1]]}
+					message.ArrivalSets = append(message.ArrivalSets, set)
+				}
+				batches = append(batches, AppendArrivalSets(nil, 1, &message))
+			}
+		}
+		b.StartTimer()
+		for _, batch := range batches {
+			d.applyBatch(0, batch)
+		}
+	}
+	requireEqual(b, "completed round count", d.version, uint64(b.N))
+}
+
 func TestRoundOfLowerLevelIsNotMistakenForEvictedOne(t *testing.T) {
 	d, call := newDriver(Limits{OutcomeBytes: 1200}), wire.Resumption{Kind: wire.ResumeRound, Ticket: 7}
 	d.sendArrival("b", 0, 1, 0)
