@@ -1,10 +1,13 @@
 package raftnode
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
@@ -12,12 +15,12 @@ import (
 // minPackedEntryBytes is the least size at which packing an entry can save a packet.
 const minPackedEntryBytes = 4 << 10
 
-// appendPacker packs an entry once for all followers, whose appends Raft creates together.
+// appendPacker packs an entry once for all followers, which get it at different times if their links limit the log.
 type appendPacker struct {
 	statemachine.Packer
-	original *raftpb.Entry
-	// packed is nil if original does not shrink.
-	packed []*raftpb.Entry
+	// cached holds packed entries of this leader's log, in order. Their data is nil if it does not shrink.
+	cached      []*raftpb.Entry
+	cachedBytes int
 }
 
 // outboundMessage has the packed entries of an append, if they are known. So a held append is not packed again.
@@ -29,8 +32,8 @@ type outboundMessage struct {
 // packMessage packs an append of one entry if every member of level can read that.
 func (p *appendPacker) packMessage(m *outboundMessage, level statemachine.FeatureLevel) {
 	entries := m.GetEntries()
-	if m.packed == nil && level >= statemachine.LevelCapacity && m.GetType() == raftpb.MsgApp && len(entries) == 1 && p.packEntry(entries[0]) {
-		m.packed = p.packed
+	if m.packed == nil && level >= statemachine.LevelCapacity && m.GetType() == raftpb.MsgApp && len(entries) == 1 {
+		m.packed = p.packEntry(entries[0])
 	}
 }
 
@@ -44,18 +47,32 @@ func (m outboundMessage) sendOn(link *peernet.Link, sender peernet.Freshness) {
 	m.Entries = entries
 }
 
-// packEntry reports whether p.packed stands for entry.
-func (p *appendPacker) packEntry(entry *raftpb.Entry) bool {
+// packEntry returns the packed form of entry, or nil.
+func (p *appendPacker) packEntry(entry *raftpb.Entry) []*raftpb.Entry {
 	if len(entry.GetData()) < minPackedEntryBytes {
-		return false
+		return nil
 	}
-	if entry != p.original {
-		p.original, p.packed = entry, nil
-		if data := p.PackEntry(entry.GetData()); data != nil {
-			p.packed = []*raftpb.Entry{{Term: entry.Term, Index: entry.Index, Type: entry.Type, Data: data}}
-		}
+	position, isCached := slices.BinarySearchFunc(p.cached, entry, func(cached, entry *raftpb.Entry) int {
+		return cmp.Or(cmp.Compare(cached.GetIndex(), entry.GetIndex()), cmp.Compare(cached.GetTerm(), entry.GetTerm()))
+	})
+	if !isCached {
+		packed := &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type, Data: p.PackEntry(entry.GetData())}
+		p.cached = slices.Insert(p.cached, position, packed)
+		p.cachedBytes += base.MeasureEntries(p.cached[position : position+1])
 	}
-	return p.packed != nil
+	if p.cached[position].Data == nil {
+		return nil
+	}
+	return []*raftpb.Entry{p.cached[position]}
+}
+
+// evictEntries drops the cached entries up to sentIndex, and then the oldest until the rest have at most maxBytes.
+func (p *appendPacker) evictEntries(sentIndex uint64, maxBytes int) {
+	count := 0
+	for ; count < len(p.cached) && (p.cached[count].GetIndex() <= sentIndex || p.cachedBytes > maxBytes); count++ {
+		p.cachedBytes -= base.MeasureEntries(p.cached[count : count+1])
+	}
+	p.cached = slices.Delete(p.cached, 0, count)
 }
 
 // unpackAppend restores the entry of a peernet.FramePackedAppend.

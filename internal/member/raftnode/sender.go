@@ -1,6 +1,8 @@
 package raftnode
 
 import (
+	"math"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/member/base"
@@ -129,6 +131,21 @@ func (m *messageSender) releaseAppends() {
 			m.transmit(peer, s.popAppend())
 		}
 	}
+	m.evictPackedEntries()
+}
+
+// evictPackedEntries keeps those that a connected follower has not been sent, within the size of the log's tail.
+func (m *messageSender) evictPackedEntries() {
+	if len(m.packer.cached) == 0 {
+		return
+	}
+	sentIndex := uint64(math.MaxUint64)
+	for _, peer := range m.network.Peers {
+		if m.IsLeader() && peer.Bulk.Conn != nil {
+			sentIndex = min(sentIndex, m.getStream(peer).sentIndex)
+		}
+	}
+	m.packer.evictEntries(sentIndex, m.Config.GetTailBytes())
 }
 
 func (m *messageSender) hasCurrentQuorum() bool {
