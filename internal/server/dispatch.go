@@ -42,7 +42,10 @@ func (h *connectionHandler) HandleFrame(frame []byte) {
 		if len(s.sender.meters) > 0 && c.usage != nil {
 			s.sender.meters.countRequest(c, messageType, id, body, len(frame))
 		}
-		err = s.dispatch(c, messageType, id, body)
+		requestCount := len(c.requests)
+		if err = s.dispatch(c, messageType, id, body); len(c.requests) <= requestCount {
+			s.requests.observeLatency(0) // The frame may be answered in this batch.
+		}
 	}
 	if err == nil {
 		return
