@@ -59,7 +59,7 @@ type rawReader struct {
 
 func (r *rawReader) attachSocket(socket syscall.RawConn) {
 	r.socket = socket
-	r.pollOnce = func(descriptor uintptr) { r.byteCount, r.errno = rawio.Read(descriptor, r.buffer) }
+	r.pollOnce = func(descriptor uintptr) { r.byteCount, r.errno = rawio.Receive(descriptor, r.buffer) }
 	r.readOnce = func(descriptor uintptr) bool {
 		r.pollOnce(descriptor)
 		return r.errno != syscall.EAGAIN

@@ -43,7 +43,7 @@ func (o *output) attachSocket(socket syscall.RawConn) {
 	o.rawSocket = socket
 	o.writeOnce = func(descriptor uintptr) bool {
 		// Any error leaves the batch incomplete, and the blocking write then handles it.
-		o.writtenBytes, _ = rawio.Write(descriptor, o.batch)
+		o.writtenBytes, _ = rawio.Send(descriptor, o.batch)
 		return true
 	}
 }

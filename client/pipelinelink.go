@@ -165,7 +165,7 @@ func (l *link) writeOutput() {
 	if len(l.output) == 0 || l.failure != nil {
 		return
 	}
-	switch byteCount, errno := rawio.Write(l.descriptor, l.output); {
+	switch byteCount, errno := rawio.Send(l.descriptor, l.output); {
 	case errno == syscall.EAGAIN:
 	case errno != 0:
 		l.failure = os.NewSyscallError("write", errno)
@@ -181,7 +181,7 @@ func (p *Pipeline) receiveReplies(l *link) error {
 	defer l.retireEndedCalls()
 	for {
 		space := l.input.Reserve()
-		byteCount, errno := rawio.Read(l.descriptor, space)
+		byteCount, errno := rawio.Receive(l.descriptor, space)
 		switch {
 		case errno == syscall.EAGAIN:
 			return nil
