@@ -42,10 +42,7 @@ func (h *connectionHandler) HandleFrame(frame []byte) {
 		if len(s.sender.meters) > 0 && c.usage != nil {
 			s.sender.meters.countRequest(c, messageType, id, body, len(frame))
 		}
-		requestCount := len(c.requests)
-		if err = s.dispatch(c, messageType, id, body); len(c.requests) <= requestCount {
-			s.requests.observeLatency(0) // The frame may be answered in this batch.
-		}
+		err = s.dispatch(c, messageType, id, body)
 	}
 	if err == nil {
 		return

@@ -23,7 +23,6 @@ type Request struct {
 	connection  *connection
 	id          uint64
 	messageType wire.Type
-	startTime   time.Duration
 	deadline    time.Duration
 	cost        int
 	isFinished  bool
@@ -118,7 +117,6 @@ func (r *Request) proceed(err error) bool {
 func (r *Request) finish() {
 	r.isFinished = true
 	r.table.durations.recordRequest(r)
-	r.table.observeLatency(r.table.loop.TurnTime() - r.startTime)
 	if r.queue != nil {
 		r.queue.remove(r)
 	}
@@ -151,22 +149,20 @@ func forwardReply[Reply wire.Message](r *Request) func(Reply, error) {
 
 // requestTable admits requests, and enforces their deadlines with one timer.
 type requestTable struct {
-	loop          event.Loop
-	moderatedLoop event.ModeratedLoop // may be nil
-	head          *Head
-	memory        *memoryLedger
-	announcer     *announcer
-	rates         *rateTable
-	durations     durationRecorder
-	deadlines     requestHeap
-	timer         event.Timer
+	loop      event.Loop
+	head      *Head
+	memory    *memoryLedger
+	announcer *announcer
+	rates     *rateTable
+	durations durationRecorder
+	deadlines requestHeap
+	timer     event.Timer
 	// timerDeadline is when the timer fires, or zero if it is stopped.
 	timerDeadline time.Duration
 }
 
 func newRequestTable(loop event.Loop, head *Head, memory *memoryLedger, announcer *announcer, durations durationRecorder) *requestTable {
 	t := &requestTable{loop: loop, head: head, memory: memory, announcer: announcer, durations: durations, deadlines: requestHeap{slot: deadlineHeap}}
-	t.moderatedLoop, _ = loop.(event.ModeratedLoop)
 	t.timer = loop.NewTimer(t.expireRequests)
 	return t
 }
@@ -185,18 +181,12 @@ func (t *requestTable) add(c *connection, id uint64, message wire.Request, bodyB
 func (t *requestTable) insert(r *Request, c *connection, id uint64, message wire.Request, messageBytes int) {
 	now := t.loop.TurnTime()
 	r.connection, r.id, r.messageType, r.deadline = c, id, message.Type(), now+max(message.GetTimeout(), time.Millisecond)
-	r.table, r.index, r.referenceCount, r.startTime = t, len(c.requests), 1, now
+	r.table, r.index, r.referenceCount = t, len(c.requests), 1
 	r.timing.kind, r.timing.stageStartTime = classifyRequest(message), now
 	c.requests = append(c.requests, r)
 	r.addCost(messageBytes + requestOverheadBytes)
 	t.deadlines.add(r, uint64(r.deadline))
 	t.armTimer(r.deadline, now)
-}
-
-func (t *requestTable) observeLatency(latency time.Duration) {
-	if t.moderatedLoop != nil {
-		t.moderatedLoop.ObserveLatency(latency)
-	}
 }
 
 func (t *requestTable) armTimer(deadline, now time.Duration) {

@@ -44,12 +44,6 @@ type Loop interface {
 	IsLosingPackets() bool
 }
 
-// ModeratedLoop is a Loop that saves wakeups while it has many requests, by delaying events for a small fraction of their latency.
-type ModeratedLoop interface {
-	// ObserveLatency must be called for every request, when that ends. Zero stops the delays.
-	ObserveLatency(latency time.Duration)
-}
-
 // Timer runs its callback on the loop. After Reset or Stop, an earlier expiry does not run it.
 type Timer interface {
 	Reset(delay time.Duration)

@@ -282,7 +282,6 @@ func (c *conn) flush() {
 	if c.socket == nil || c.isReleased || c.postponeWrite() {
 		return
 	}
-	c.loop.moderator.batchBytes += c.outputBytes
 	if err := c.writeOutput(); err != nil {
 		// The input reports the failure, after the frames that the peer sent before it closed.
 		c.dropOutput()

@@ -135,7 +135,6 @@ func (c *conn) readFrames() (needsTurn bool) {
 	if frame, _, err := wire.CutFrame(data); frame == nil && err == nil && in.err == nil {
 		data = c.receiveBytes()
 	}
-	c.loop.moderator.batchBytes += len(data)
 	c.loop.memory.CountTurn(c.loop.outputBytes+c.loop.heldBytes, len(data)-pendingBytes)
 	// A large frame that the handler forwards counts as output from then on.
 	c.setHeldInput(0)

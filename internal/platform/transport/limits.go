@@ -23,8 +23,6 @@ type Limits struct {
 	stallTimeout  time.Duration
 	dialTimeout   time.Duration // includes the TLS handshake
 	lingerTimeout time.Duration // how long a closed connection may take to write its output
-	// maxBatchInterval bounds the interval of the moderator, and zero disables that.
-	maxBatchInterval time.Duration
 }
 
 // DefaultLimits returns the limits for a member or a relay.
@@ -49,7 +47,6 @@ func LeafLimits() Limits {
 	// loopOutputBytes fits a largest commit beside a largest reply to a read.
 	limits.loopOutputBytes, limits.pooledBytes = 54<<20, 2<<20
 	limits.connCount, limits.inputBudgetBytes = 1<<14, 2<<20
-	limits.maxBatchInterval = time.Millisecond
 	return limits
 }
 

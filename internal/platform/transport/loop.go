@@ -56,7 +56,6 @@ type Loop struct {
 	dialedOutputBytes    int // sum of outputBytes and sentSharedBytes over dialed conns
 	heldBytes            int // sum of input.heldBytes and sentSharedBytes over conns
 	memory               *budget.MemoryBudget
-	moderator            moderator
 	loss                 lossMeter
 	logLimiter           rate.Sometimes
 	restrictedConnCounts map[uint32]int // open connections by restricted Unix user
@@ -214,7 +213,6 @@ func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback
 
 // runBatch returns false once the loop is closed. The caller holds batchMutex.
 func (l *Loop) runBatch() bool {
-	l.turnTime = 0
 	// No callback has run yet, so no descriptor of these events has been reused.
 	for _, ready := range l.poller.pollEvents() {
 		if int(ready.Fd) < len(l.connsByFD) && l.connsByFD[ready.Fd] != nil {
@@ -237,7 +235,6 @@ func (l *Loop) runBatch() bool {
 	hasWork := len(l.posted)+len(l.readable.conns)+len(l.touched.conns) > 0
 	l.isAwake = hasWork
 	l.mutex.Unlock()
-	l.poller.waiter.batchInterval.Store(int64(l.moderator.finishBatch(hasWork, l.TurnTime)))
 	if hasWork {
 		l.poller.wake()
 	}

@@ -70,11 +70,10 @@ func signalEventFD(descriptor int) {
 }
 
 // wakeAfter causes a call of handleEvents after delay, and cancels the previous wakeAfter.
-func (p *poller) wakeAfter(delay time.Duration) { setTimerFD(p.expirationsFD, delay) }
-
-func setTimerFD(descriptor int, delay time.Duration) {
+func (p *poller) wakeAfter(delay time.Duration) {
 	expiration := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(delay), 1))} // 0 would disarm it
-	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(descriptor), 0, uintptr(unsafe.Pointer(&expiration)), 0, 0, 0)
+	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME,
+		uintptr(p.expirationsFD), 0, uintptr(unsafe.Pointer(&expiration)), 0, 0, 0)
 	requireSuccess("timerfd_settime", errno)
 }
 

@@ -50,8 +50,6 @@ type waiter struct {
 	holdsThread atomic.Bool  // the loop is busy, and does not park
 	// workTime is how long the loop's workers have run tasks of Worker.Do in this interval. Past half of it, they need the loop's P.
 	workTime atomic.Int64
-	// batchInterval is the last result of moderator.finishBatch.
-	batchInterval atomic.Int64
 
 	intervalStart  time.Duration
 	batchCount     int
@@ -59,8 +57,6 @@ type waiter struct {
 }
 
 func (w *waiter) getMode() WaitMode { return WaitMode(w.mode.Load()) }
-
-func (w *waiter) getBatchInterval() time.Duration { return time.Duration(w.batchInterval.Load()) }
 
 // recordBatch returns the new value of holdsThread.
 func (w *waiter) recordBatch(now time.Duration, countProcs func() int) bool {
@@ -95,19 +91,8 @@ func (p *poller) run(handleEvents func() bool) {
 		isOpen = handleEvents()
 		return p.waiter.recordBatch(readMonotonicTime(), countProcs)
 	}
-	runTimedBatch := func() (delay time.Duration) {
-		start := readMonotonicTime()
-		runBatch()
-		if interval := p.waiter.getBatchInterval(); isOpen && interval != 0 {
-			return max(start+interval-readMonotonicTime(), 1)
-		}
-		return 0
-	}
 	for isOpen {
-		p.parkUntil(func() bool { return runBatch() || !isOpen || p.waiter.getBatchInterval() != 0 })
-		if interval := p.waiter.getBatchInterval(); isOpen && interval != 0 && runAtIntervals(interval, runTimedBatch) {
-			continue
-		}
+		p.parkUntil(func() bool { return runBatch() || !isOpen })
 		for isOpen {
 			p.waitOnThread()
 			if !runBatch() {
@@ -121,20 +106,17 @@ func (p *poller) run(handleEvents func() bool) {
 // epoll instance only during the call. Without a free descriptor it returns at once, and the caller waits on its thread.
 func (p *poller) parkUntil(isDone func() bool) {
 	duplicate, err := unix.FcntlInt(uintptr(p.epollFD), unix.F_DUPFD_CLOEXEC, 0)
-	if err == nil {
-		parkOnFile(os.NewFile(uintptr(duplicate), "epoll"), isDone)
+	if err != nil {
+		return
 	}
-}
-
-// parkOnFile calls isDone at once and whenever file becomes readable, until it returns true. It then closes file.
-func parkOnFile(file *os.File, isDone func() bool) {
+	file := os.NewFile(uintptr(duplicate), "epoll")
 	defer file.Close()
 	raw, err := file.SyscallConn()
 	if err == nil {
 		err = raw.Read(func(uintptr) bool { return isDone() })
 	}
 	if err != nil {
-		panic(fmt.Errorf("wait for the %s descriptor: %w", file.Name(), err))
+		panic(fmt.Errorf("wait for the epoll instance: %w", err))
 	}
 }
 
