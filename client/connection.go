@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,7 +31,7 @@ const (
 type connection struct {
 	clientcore.Connection
 	endpoint *endpoint
-	socket   *net.UnixConn
+	socket   *socket
 	// stopClosing cancels the closing of socket at the end of the client's lifetime.
 	stopClosing func() bool
 
@@ -72,16 +71,10 @@ type call struct {
 
 var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
 
-func newConnection(endpoint *endpoint, socket *net.UnixConn, stopClosing func() bool) (*connection, error) {
-	rawSocket, err := socket.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
+func newConnection(endpoint *endpoint, socket *socket, stopClosing func() bool) (*connection, error) {
 	c := &connection{endpoint: endpoint, socket: socket, stopClosing: stopClosing, pending: map[uint64]*call{}}
-	c.output.attachSocket(rawSocket)
-	c.input.stream.attachSocket(rawSocket)
-	c.input.frames = wire.NewFrameReader(&c.input.stream)
-	c.interruptReader = func() { _ = socket.SetReadDeadline(time.Unix(1, 0)) } // fails only on a closed socket
+	c.input.frames = wire.NewFrameReader(socket)
+	c.interruptReader = func() { socket.setReadDeadline(time.Unix(1, 0)) }
 	welcome, err := exchangeHello(socket, c.input.frames, endpoint.user)
 	if err != nil {
 		return nil, err
@@ -232,5 +225,5 @@ func (c *connection) Close(cause error) {
 	}
 	c.mutex.Unlock()
 	c.stopClosing()
-	_ = c.socket.Close()
+	c.socket.Close()
 }

@@ -95,7 +95,8 @@ func (p *Pipeline) dialLink(l *link) {
 		connection, err := l.endpoint.openConnection(ctx)
 		var descriptor int
 		if err == nil {
-			descriptor, err = connection.detachDescriptor()
+			descriptor, err = connection.socket.duplicateDescriptor()
+			connection.Close(ErrClosed)
 		}
 		return func() {
 			l.isDialing = false
@@ -104,15 +105,6 @@ func (p *Pipeline) dialLink(l *link) {
 			}
 		}
 	})
-}
-
-// detachDescriptor closes an unused connection, and returns a non-blocking duplicate of its descriptor.
-func (c *connection) detachDescriptor() (duplicate int, err error) {
-	defer c.Close(ErrClosed)
-	controlErr := c.output.rawSocket.Control(func(descriptor uintptr) {
-		duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
-	})
-	return duplicate, errors.Join(err, controlErr)
 }
 
 // updateLogIndex reports whether the link has a recent log index, or could take one from the client's own connection.
