@@ -40,7 +40,7 @@ type Backend interface {
 	WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, error))
 	// ReadIndex answers with state that reflects every commit acknowledged before the call.
 	ReadIndex(message *wire.ReadIndex, done func(*wire.ReadIndexReply, error))
-	// Commit forwards one attempt, and must not retain message. See wire.Error for the meaning of its errors.
+	// Commit forwards one attempt, and must not retain message. done must not retain the reply. See wire.Error for the meaning of its errors.
 	// withdraw is nil unless the commit is large and done is still due. Until then, it drops the commit if that is in no log.
 	Commit(message *wire.Commit, done func(*wire.CommitReply, error)) (withdraw func())
 	// Arrive forwards merged barrier arrivals, renewals and withdrawals.

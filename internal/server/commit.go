@@ -16,17 +16,61 @@ type committer struct {
 	// admissions is used only on a member.
 	admissions *sharedAdmissionQueue
 	// commit is Backend.Commit. forward calls it, and answers the request.
-	commit  func(*wire.Commit, func(*wire.CommitReply, error)) func()
-	forward func(*Request, *wire.Commit)
-	codec   wire.Codec
+	commit      func(*wire.Commit, func(*wire.CommitReply, error)) func()
+	forward     func(*Request, *wire.Commit)
+	codec       wire.Codec
+	freeCommits FreeList[reusableCommit]
+}
+
+// reusableCommit holds a small commit that needs no authorization. It is reused once the backend has answered it.
+// Whatever refers to request or message after that must retain the request, or clear Request.reusable.
+type reusableCommit struct {
+	request Request
+	message wire.Commit
+	finish  func(*wire.CommitReply, error)
 }
 
 func newCommitter(head *Head, access *authorizer, broker BrokerBackend, commit func(*wire.Commit, func(*wire.CommitReply, error)) func()) *committer {
 	return &committer{head: head, access: access, broker: broker, commit: commit, forward: func(r *Request, message *wire.Commit) {
 		r.enterStage(stageBackend)
 		r.retain()
-		r.withdraw = commit(message, r.finishCommit)
+		if r.reusable == nil {
+			r.withdraw = commit(message, r.finishCommit)
+		} else {
+			commit(message, r.reusable.finish) // It is neither large nor merged, so it has no withdrawal.
+			message.Body = nil
+		}
 	}}
+}
+
+// handleSmallCommit is startRequest for a reusableCommit. It allocates nothing.
+func (c *committer) handleSmallCommit(requests *requestTable, sender *connection, id uint64, body []byte) error {
+	if err := requests.memory.checkCapacity(sender, wire.TypeCommit, len(body)); err != nil {
+		sender.send(id, wire.NewError(err))
+		return nil
+	}
+	reusable := c.freeCommits.Take(c.allocateCommit)
+	r, message := &reusable.request, &reusable.message
+	*r, *message = Request{}, wire.Commit{}
+	if err := c.codec.Parse(body, message); err != nil {
+		return err
+	}
+	if !wire.IsMergedBody(message.Body) {
+		r.reusable = reusable
+	}
+	requests.insertCommit(r, sender, id, message, len(body))
+	c.serveCommit(r, message)
+	return nil
+}
+
+func (c *committer) allocateCommit() *reusableCommit {
+	reusable := new(reusableCommit)
+	reusable.finish = func(reply *wire.CommitReply, err error) {
+		if reusable.request.finishCommit(reply, err); reusable.request.referenceCount == 0 {
+			c.freeCommits.Put(reusable)
+		}
+	}
+	return reusable
 }
 
 func (c *committer) serveCommit(r *Request, message *wire.Commit) {
@@ -67,6 +111,7 @@ func (c *committer) admitCommit(r *Request, message *wire.Commit) bool {
 func (c *committer) submitClientCommit(r *Request, message *wire.Commit) {
 	r.isOccasional = wire.IsOccasionalBody(message.Body)
 	if c.rates.needsReservation(r, message) {
+		r.reusable = nil
 		c.rates.enqueueCommit(r, message, func() { c.submitCommit(r, message) })
 	} else {
 		c.submitCommit(r, message)

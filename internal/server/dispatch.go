@@ -112,6 +112,9 @@ func (s *Server) dispatchStoreRequest(c *connection, messageType wire.Type, id u
 	case wire.TypeCommit:
 		if len(body) <= wire.MaxSmallCommitBytes {
 			s.Background.CountSmallRequest()
+			if c.account == nil && c.evidence == nil {
+				return s.commits.handleSmallCommit(s.requests, c, id, body)
+			}
 		}
 		return startRequest(s, c, id, body, s.commits.serveCommit)
 	case wire.TypeReserve:

@@ -54,6 +54,8 @@ type Request struct {
 	receiveReply func(wire.Message)
 	// recycle, if set, is called when referenceCount has reached zero.
 	recycle func()
+	// reusable, if set, contains the request.
+	reusable *reusableCommit
 
 	index       int // in connection.requests
 	heapIndexes [heapCount]int
@@ -169,12 +171,18 @@ func newRequestTable(loop event.Loop, head *Head, memory *memoryLedger, announce
 
 func (t *requestTable) add(c *connection, id uint64, message wire.Request, bodyBytes int) *Request {
 	r := new(Request)
-	t.insert(r, c, id, message, bodyBytes)
 	if message.Type() == wire.TypeCommit {
-		r.commitBodyBytes = bodyBytes
-		r.countCommitBody(1)
+		t.insertCommit(r, c, id, message, bodyBytes)
+	} else {
+		t.insert(r, c, id, message, bodyBytes)
 	}
 	return r
+}
+
+func (t *requestTable) insertCommit(r *Request, c *connection, id uint64, message wire.Request, bodyBytes int) {
+	t.insert(r, c, id, message, bodyBytes)
+	r.commitBodyBytes = bodyBytes
+	r.countCommitBody(1)
 }
 
 // insert admits r, whose message takes messageBytes.
