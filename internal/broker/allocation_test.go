@@ -44,32 +44,67 @@ type recordingConn struct {
 func (c *recordingConn) Send(frame []byte) { c.lastType, c.lastID, _, _ = wire.SplitFrame(frame) }
 func (*recordingConn) QueuedBytes() int    { return 0 }
 
-func TestPointReadsDoNotAllocate(t *testing.T) {
-	loop, clientConn := new(manualLoop), new(recordingConn)
+// manualBroker is a member's child on a manualLoop, with one client.
+type manualBroker struct {
+	*broker.Broker
+	loop       manualLoop
+	clientConn recordingConn
+	client     event.Handler
+	codec      wire.Codec
+	frame      []byte
+}
+
+func startManualBroker(t *testing.T) *manualBroker {
+	b := new(manualBroker)
 	config := broker.Config{Parents: make([]event.Endpoint, 1), Random: newTestWorld(t).Random}
 	config.Server.Logger = discardLogger
-	b := broker.New(loop, config)
+	b.Broker = broker.New(&b.loop, config)
 	b.Start()
-	var codec wire.Codec
-	var frame []byte
-	deliverMessage := func(handler event.Handler, id uint64, message wire.Message) {
-		frame = codec.AppendFrame(frame[:0], id, message)
-		handler.HandleFrame(frame)
-	}
-	deliverMessage(loop.parentHandler, 0, &wire.Welcome{Revision: wire.Revision, Store: 1})
-	client := b.Accept(clientConn, event.Peer{Role: event.RoleLocal})
-	deliverMessage(client, 0, &wire.Hello{Protocol: wire.ProtocolVersion})
+	b.deliverMessage(b.loop.parentHandler, 0, &wire.Welcome{Revision: wire.Revision, Store: 1})
+	b.client = b.Accept(&b.clientConn, event.Peer{Role: event.RoleLocal})
+	b.deliverMessage(b.client, 0, &wire.Hello{Protocol: wire.ProtocolVersion})
+	return b
+}
 
+func (b *manualBroker) deliverMessage(handler event.Handler, id uint64, message wire.Message) {
+	b.frame = b.codec.AppendFrame(b.frame[:0], id, message)
+	handler.HandleFrame(b.frame)
+}
+
+func TestSmallCommitsDoNotAllocate(t *testing.T) {
+	b, reply := startManualBroker(t), &wire.CommitReply{}
+	commit, body := &wire.Commit{Timeout: testTimeout}, &wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: "key"}}}}
+	allocationCount := testing.AllocsPerRun(200, func() {
+		for _, id := range []uint64{1, 2} {
+			body.ID.Sequence++
+			commit.Body = b.codec.Append(commit.Body[:0], body)
+			b.deliverMessage(b.client, id, commit)
+		}
+		for _, id := range []uint64{2, 1} {
+			b.deliverMessage(b.loop.parentHandler, b.loop.parentConn.lastID+id-2, reply)
+			if b.clientConn.lastType != wire.TypeCommitReply || b.clientConn.lastID != id {
+				t.Fatalf("the last frame is %+v, expected the reply to commit %d", b.clientConn, id)
+			}
+		}
+	})
+	if allocationCount != 0 {
+		t.Errorf("two commits made %v allocations, expected 0", allocationCount)
+	}
+}
+
+func TestPointReadsDoNotAllocate(t *testing.T) {
+	b := startManualBroker(t)
+	loop, clientConn := &b.loop, &b.clientConn
 	read, reply := &wire.Read{Timeout: testTimeout, Keys: [][]byte{make([]byte, 0, 32)}}, &wire.ReadReply{Items: make([]kv.Item, 1)}
 	var keyCount uint64
 	allocationCount := testing.AllocsPerRun(200, func() {
 		keyCount++
 		read.Keys[0] = strconv.AppendUint(read.Keys[0][:0], keyCount, 10)
 		for _, id := range []uint64{1, 2} { // a miss, and then a hit
-			deliverMessage(client, id, read)
+			b.deliverMessage(b.client, id, read)
 			loop.deferred()
 			if id == 1 {
-				deliverMessage(loop.parentHandler, loop.parentConn.lastID, reply)
+				b.deliverMessage(loop.parentHandler, loop.parentConn.lastID, reply)
 			}
 			if clientConn.lastType != wire.TypeReadReply || clientConn.lastID != id {
 				t.Fatalf("the last frame is %+v, expected the reply to read %d", *clientConn, id)

@@ -65,6 +65,8 @@ type commitTable struct {
 	// hedgeableBytes is the total size of their copied bodies.
 	hedgeableBytes            int
 	pacedCount, wonHedgeCount uint64
+	freeCommits               server.FreeList[forwardedCommit]
+	request                   wire.Commit // scratch space
 }
 
 // commitAttempt is one call of Commit. It holds cost in the windows from startTime on, and the hedge gate times it if isSampled.
@@ -82,14 +84,20 @@ type forwardedCommit struct {
 	table    *commitTable
 	bodyHash xxh3.Uint128
 	link     *upstream.Link
-	// body is nil unless the commit may be hedged.
-	body []byte
+	// body is nil, and sendTime zero, unless the commit may be hedged.
+	body     []byte
+	sendTime time.Duration
+	// handleReply is handleFirstReply, allocated once.
+	handleReply upstream.ReplyHandler
+	reply       wire.CommitReply
 	// mayHedgeApply is set from when the hedge is sent until it is refused, and isHedgeOpen until any result.
 	mayHedgeApply, isHedgeOpen bool
 	// finishRefusal is set while the first call's refusal waits for the hedge.
 	finishRefusal func()
 	// withdraw is nil unless the commit is large or merged.
 	withdraw func()
+	// isReusable is set if no hedge or withdrawal can refer to the commit after its reply.
+	isReusable bool
 	// commitAttempt is the newest attempt. Its done is nil once it was called.
 	commitAttempt
 }
@@ -221,30 +229,52 @@ func (t *commitTable) Commit(message *wire.Commit, done func(*wire.CommitReply, 
 		t.finishAttempt(superseded, nil, server.ErrRetried)
 		return open.withdraw
 	}
-	forwarded := &forwardedCommit{table: t, bodyHash: bodyHash, link: selected, commitAttempt: attempt}
+	forwarded := t.freeCommits.Take(allocateForwardedCommit)
+	*forwarded = forwardedCommit{table: t, bodyHash: bodyHash, link: selected, handleReply: forwarded.handleReply, commitAttempt: attempt}
 	t.commits[bodyHash] = forwarded
-	var sendTime time.Duration
 	// Only a relay has an alternative: every path through the members ends at the leader.
 	hasAlternative := selected != nil && selected == t.upstream.Parent() && selected.IsToRelay()
 	// A merged commit is late whenever its job starts, because it waits in the relay's window.
 	if hasAlternative && t.hedgeableBytes+len(message.Body) <= maxHedgeableBytes && !wire.IsMergedBody(message.Body) {
-		sendTime, forwarded.body = t.loop.Now(), slices.Concat(message.Body, message.BodySuffix)
+		forwarded.sendTime, forwarded.body = t.loop.Now(), slices.Concat(message.Body, message.BodySuffix)
 		t.hedgeableBytes += len(forwarded.body)
-		t.upstream.CommitHedger.AddCandidate(forwarded, 0, sendTime)
+		t.upstream.CommitHedger.AddCandidate(forwarded, 0, forwarded.sendTime)
 	}
-	request := &wire.Commit{Timeout: max(message.Timeout, minCommitTimeout), Body: message.Body, BodySuffix: message.BodySuffix}
-	upstream.Call(selected, request, func(reply *wire.CommitReply, err error) {
-		forwarded.finishFirstCall(reply, err)
-		if err == nil && forwarded.body != nil {
-			t.upstream.CommitHedger.ObserveReply(sendTime)
-		}
-		t.hedgeableBytes -= len(forwarded.body)
-		forwarded.body = nil
-	})
+	t.request = wire.Commit{Timeout: max(message.Timeout, minCommitTimeout), Body: message.Body, BodySuffix: message.BodySuffix}
+	err := selected.StartCall(&t.request, forwarded.handleReply)
+	if t.request = (wire.Commit{}); err != nil {
+		forwarded.handleReply(0, nil, err)
+		return nil
+	}
 	if len(message.Body) > wire.MaxSmallCommitBytes || wire.IsMergedBody(message.Body) {
 		forwarded.withdraw = forwarded.buildWithdrawal()
+	} else {
+		forwarded.isReusable = !hasAlternative
 	}
 	return forwarded.withdraw
+}
+
+func allocateForwardedCommit() *forwardedCommit {
+	f := new(forwardedCommit)
+	f.handleReply = f.handleFirstReply
+	return f
+}
+
+// handleFirstReply is the upstream.ReplyHandler of the call that is no hedge.
+func (f *forwardedCommit) handleFirstReply(messageType wire.Type, body []byte, err error) {
+	t := f.table
+	if err == nil {
+		err = f.link.ParseReply(messageType, body, &f.reply)
+	}
+	f.finishFirstCall(&f.reply, err)
+	if err == nil && f.body != nil {
+		t.upstream.CommitHedger.ObserveReply(f.sendTime)
+	}
+	t.hedgeableBytes -= len(f.body)
+	f.body, f.reply = nil, wire.CommitReply{}
+	if f.isReusable {
+		t.freeCommits.Put(f)
+	}
 }
 
 // hashBody identifies a commit. The body contains its random ID, and is the same in every attempt.
@@ -337,11 +367,8 @@ func (f *forwardedCommit) finishCall(reply *wire.CommitReply, err error) {
 	t.finishAttempt(attempt, reply, err)
 }
 
-// buildWithdrawal returns the function that withdraws the last call on f.link, or nil if that call has failed at once.
+// buildWithdrawal returns the function that withdraws the last call on f.link.
 func (f *forwardedCommit) buildWithdrawal() func() {
-	if f.done == nil {
-		return nil
-	}
 	callID := f.link.GetLastCallID()
 	return func() {
 		f.preventTakeover()
