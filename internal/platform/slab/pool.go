@@ -19,8 +19,9 @@ const (
 	hugePageBytes  = 2 << 20
 	// maxMappingRegions bounds a mapping. Mappings grow geometrically, because mmap(2) waits for a page fault in the mapping that it extends.
 	maxMappingRegions = 64
-	// maxEarlySlabs bounds the slabs that are populated before they are needed: about two seconds of growth at peak.
-	maxEarlySlabs = 16 * slabsPerRegion
+	// peakEarlySlabs are populated before they are needed. On a new virtual machine a region takes 40 to 70 ms, in which
+	// a peak allocates three or four. A large process, which loads faster, has up to maxEarlySlabs. See journal/cold-memory.md.
+	peakEarlySlabs, maxEarlySlabs = 8 * slabsPerRegion, 16 * slabsPerRegion
 	// minKeptSlabs, or a sixteenth of all slabs, may be empty and resident. That covers what one
 	// garbage collection frees at a moderate load, which then neither releases pages nor faults them.
 	minKeptSlabs = 512 << 20 / slabBytes
@@ -78,8 +79,7 @@ func (p *slabPool) takeSlab() *slab {
 	defer p.mutex.Unlock()
 	stack := &p.resident
 	if len(p.resident) == 0 {
-		// Adding a region early lets page faults finish in the background. A large process grows in larger steps.
-		if len(p.absent) < slabsPerRegion/2 || len(p.absent) < min(p.countSlabs()/32, maxEarlySlabs) {
+		if len(p.absent) < p.computeEarlySlabCount() {
 			p.addRegion()
 		}
 		stack = &p.absent
@@ -87,6 +87,16 @@ func (p *slabPool) takeSlab() *slab {
 	s := popLast(stack)
 	s.setReleased(false)
 	return s
+}
+
+// computeEarlySlabCount returns how many slabs are populated ahead of their use. An Allocate that overtakes
+// the population waits for a whole huge page, and each thread that faults on that page zeroes one of its own.
+func (p *slabPool) computeEarlySlabCount() int {
+	earlyCount := max(slabsPerRegion/2, min(p.countSlabs()/32, maxEarlySlabs))
+	if current := limit.Load(); current != nil {
+		earlyCount = max(earlyCount, min(p.countSlabs()/2, peakEarlySlabs, int(current.StepBytes/slabBytes)))
+	}
+	return earlyCount
 }
 
 func (p *slabPool) markSlab(s *slab, isReleased bool) {

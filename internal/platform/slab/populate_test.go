@@ -35,3 +35,20 @@ func TestPopulationKeepsConcurrentWrites(t *testing.T) {
 		t.Error("the population changed the content of the region")
 	}
 }
+
+func TestLimitBoundsEarlySlabs(t *testing.T) {
+	defer SetLimit(nil)
+	for _, test := range []struct{ slabCount, stepSlabs, expectedCount int }{
+		{slabsPerRegion, 1 << 20, slabsPerRegion / 2},
+		{4 * peakEarlySlabs, 1 << 20, peakEarlySlabs},
+		{4 * peakEarlySlabs, 2 * slabsPerRegion, 2 * slabsPerRegion},
+		{64 * maxEarlySlabs, 1 << 20, maxEarlySlabs},
+	} {
+		var sized slabPool
+		sized.slabs.Store(new(make([]*slab, test.slabCount)))
+		SetLimit(&Limit{StepBytes: uint64(test.stepSlabs) * slabBytes})
+		if earlyCount := sized.computeEarlySlabCount(); earlyCount != test.expectedCount {
+			t.Errorf("%d slabs with a step of %d have %d early ones, expected %d", test.slabCount, test.stepSlabs, earlyCount, test.expectedCount)
+		}
+	}
+}
