@@ -21,7 +21,9 @@ const windowEntryBytes = 256
 // windowEntry is a published snapshot. The fields about its successor are zero in the newest.
 type windowEntry struct {
 	version uint64
-	tree    tree.Tree
+	// If run is set, it has replaced tree and successorWrites.
+	tree tree.Tree
+	run  *snapshotRun
 	// replacedTotal is the sum of the node bytes that updates replaced up to this version.
 	replacedTotal uint64
 
@@ -52,6 +54,7 @@ type History struct {
 	window      []windowEntry
 	windowBytes uint64
 	growth      growthPacer
+	thinner     thinner
 	pins        pinSet
 	// uncheckedBytes is what updates and new pins have added since the pins were last compared with their limits.
 	uncheckedBytes uint64
@@ -64,6 +67,7 @@ type History struct {
 // New returns a History that has no snapshot.
 func New(limits Limits) *History {
 	limits.Window = cmp.Or(limits.Window, 10*time.Second)
+	limits.DenseBytes = cmp.Or(limits.DenseBytes, defaultDenseBytes)
 	h := &History{limits: limits, memory: defaultMemory}
 	h.Pinner = Pinner{history: h, canReplay: true}
 	return h
@@ -117,7 +121,7 @@ func (h *History) Add(update *Update, now time.Duration) {
 	case update.IsReset || len(h.window) == 0 || h.window[len(h.window)-1].version != update.PreviousVersion:
 		h.pins = slices.DeleteFunc(h.pins, func(p pin) bool { return update.Store != h.store || p.version > update.Version })
 		added.replacedTotal = h.pins.chargeWholeTrees()
-		h.store, h.window, h.windowBytes = update.Store, []windowEntry{added}, 0
+		h.store, h.window, h.windowBytes, h.thinner = update.Store, []windowEntry{added}, 0, thinner{}
 		h.resetCount++
 		h.evictPins(now)
 	case update.Version != update.PreviousVersion:
@@ -133,6 +137,7 @@ func (h *History) Add(update *Update, now time.Duration) {
 		h.window = append(h.window, added)
 	}
 	h.evictSnapshots(now)
+	h.thinSnapshots(now)
 }
 
 // Expire releases the snapshots and pins whose time has passed. The caller repeats it several times a second.
@@ -155,6 +160,7 @@ func (h *History) evictOldestSnapshot(now time.Duration) {
 	h.windowBytes -= h.window[0].retainedBytes
 	h.window[0] = windowEntry{}
 	h.window = h.window[1:]
+	h.thinner.dropOldest()
 }
 
 // evictSnapshots visits the pins only if they may have passed their limit in bytes, so that their number adds little to an update.
@@ -174,11 +180,11 @@ func (h *History) evictPins(now time.Duration) {
 	h.pins.evictPins(now, h.computeLimits(), &h.window[0])
 }
 
-// Lookup returns the tree at version, if it was published and is in the window, or is pinned.
+// Lookup returns the tree at version, if the window has that tree, or it is pinned.
 func (h *History) Lookup(version uint64) (tree.Tree, bool) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	if index, ok := h.searchWindow(version); ok {
+	if index, ok := h.searchWindow(version); ok && h.window[index].run == nil {
 		return h.window[index].tree, true
 	}
 	if index, ok := h.pins.searchVersion(version); ok {
@@ -258,7 +264,7 @@ func (h *History) pinComputed(version uint64, expiry pinExpiry, now time.Duratio
 		h.pins[pinIndex].extend(expiry)
 		return h.pins[pinIndex].tree, nil
 	}
-	base, err := h.findBase(version)
+	base, err := h.findBase(version, now)
 	if err != nil {
 		return tree.Tree{}, err
 	}
@@ -278,14 +284,14 @@ func (h *History) addPin(added pin, now time.Duration) {
 }
 
 // findBase returns the snapshot at version, or else the one whose successorWrites lead to it.
-func (h *History) findBase(version uint64) (windowEntry, error) {
+func (h *History) findBase(version uint64, now time.Duration) (windowEntry, error) {
 	switch index, isPublished := h.searchWindow(version); {
 	case index == len(h.window):
 		return windowEntry{}, kv.Errorf(kv.CodeNotFresh, "version %d is above the member's newest snapshot", version)
 	case isPublished:
-		return h.window[index], nil
+		return h.findReplayBase(index, now), nil
 	case index > 0:
-		return h.window[index-1], nil
+		return h.findReplayBase(index-1, now), nil
 	}
 	if p := h.pins.findBase(version); p != nil {
 		return windowEntry{version: p.version, tree: p.tree, replacedTotal: p.replacedTotal, successorWrites: p.successorWrites}, nil

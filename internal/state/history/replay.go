@@ -34,11 +34,12 @@ func (h *History) replayAndPin(version uint64, expiry pinExpiry, now time.Durati
 	if content, err := h.pinComputed(version, expiry, now); !errors.Is(err, ErrNeedsReplay) {
 		return content, err
 	}
-	base, _ := h.findBase(version)
+	base, _ := h.findBase(version, now)
 	computed, resetCount := h.buildPin(&base, pinExpiry{}, now), h.resetCount
 	if index, _ := h.pins.searchVersion(version); index > 0 && h.pins[index-1].version > base.version {
 		nearest := &h.pins[index-1]
 		computed.version, computed.tree, computed.segment = nearest.version, nearest.tree, nearest.segment
+		computed.generation, computed.replacedTotal = nearest.generation, nearest.replacedTotal
 	}
 	for computed.version < version {
 		h.mutex.Unlock()
