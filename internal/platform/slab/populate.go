@@ -34,7 +34,7 @@ func loadPopulationTime() time.Duration {
 func populateRegion(memory []byte) {
 	for offset := 0; offset < len(memory); offset += hugePageBytes {
 		start := time.Now()
-		touchPages((*[hugePageBytes]byte)(memory[offset:]))
+		touchPages(unsafe.Pointer(&memory[offset]))
 		mean := loadPopulationTime()
 		populationTime.Store(int64(mean + (time.Since(start)-mean)/populationSampleCount))
 	}
@@ -46,7 +46,7 @@ func enterSyscall()
 //go:linkname exitSyscall runtime.exitsyscall
 func exitSyscall()
 
-// touchPages makes memory resident, and changes none of it, even while it is in use. MADV_POPULATE_WRITE would hold the
+// touchPages makes hugePageBytes resident, and changes none of it, even while it is in use. MADV_POPULATE_WRITE would hold the
 // lock of the address space, for which the growth of the Go heap waits, and with it every allocation.
 //
 // To the runtime it is one system call, so a page fault neither occupies a P nor delays a collection. It must not grow its stack.
@@ -54,10 +54,10 @@ func exitSyscall()
 //go:nosplit
 //go:norace
 //go:nocheckptr
-func touchPages(memory *[hugePageBytes]byte) {
+func touchPages(hugePage unsafe.Pointer) {
 	enterSyscall()
-	for offset := 0; offset < len(memory); offset += minPageBytes {
-		atomic.OrUint32((*uint32)(unsafe.Pointer(&memory[offset])), 0)
+	for offset := 0; offset < hugePageBytes; offset += minPageBytes {
+		atomic.OrUint32((*uint32)(unsafe.Add(hugePage, offset)), 0)
 	}
 	exitSyscall()
 }
