@@ -47,7 +47,10 @@ type commitIndex struct {
 }
 
 func newCommitIndex(firstNumber uint64, headCount int) commitIndex {
-	return commitIndex{firstNumber: firstNumber, nextNumber: firstNumber, heads: make([]uint32, headCount)}
+	heads := make([]uint32, headCount)
+	// A new page that is read first faults twice, and its second fault interrupts every thread of the process.
+	clear(heads)
+	return commitIndex{firstNumber: firstNumber, nextNumber: firstNumber, heads: heads}
 }
 
 func (x *commitIndex) countRecords() uint64 { return x.nextNumber - x.firstNumber }
