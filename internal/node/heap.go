@@ -71,7 +71,7 @@ func tuneHeap(ctx context.Context) {
 	}
 	var excess excessTimer
 	var collectionTime time.Time
-	var previousCycles, collectedNodeTotal uint64
+	var previousCycles, previousNodeTotal, collectedNodeTotal uint64
 	for gcPercent := 0; ctx.Err() == nil; <-ticker.C {
 		metrics.Read(samples)
 		liveBytes, cycleCount := samples[0].Value.Uint64(), samples[1].Value.Uint64()
@@ -83,12 +83,13 @@ func tuneHeap(ctx context.Context) {
 		headroomBytes := max(liveBytes, minLiveBytes) * uint64(gcPercent) / 100
 		switch {
 		case cycleCount != previousCycles:
-			collectedNodeTotal, collectionTime = nodes.AllocatedBytes, time.Now()
+			// The collection ran at the previous tick or after it, and did not free what was replaced since.
+			collectedNodeTotal, collectionTime = previousNodeTotal, time.Now()
 		case nodes.AllocatedBytes-collectedNodeTotal > max(minNodeHeadroomBytes, nodes.LiveBytes/nodeHeadroomDivisor),
 			gcPercent > 0 && objectBytes > liveBytes+headroomBytes:
 			runtime.GC()
 		}
-		previousCycles = cycleCount
+		previousCycles, previousNodeTotal = cycleCount, nodes.AllocatedBytes
 		goalBytes := samples[2].Value.Uint64()
 		if gcPercent > 0 && elapsed > idleTime {
 			goalBytes = min(goalBytes, liveBytes+headroomBytes)
