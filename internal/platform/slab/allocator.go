@@ -1,8 +1,8 @@
 package slab
 
 import (
-	"math/bits"
 	"sync"
+	"unsafe"
 
 	"holloway.example/rootcast/internal/platform/prefetch"
 )
@@ -16,16 +16,15 @@ const (
 
 // Allocator allocates from slots that it has reserved, so most blocks need no lock. One goroutine owns it.
 type Allocator struct {
-	reservations []reservation // by class.index
+	reservations [][]reservedSlot // a stack for each class.index
 	// blockCount and byteCount cover the allocations since AcquireAllocator.
 	blockCount, byteCount uint64
 }
 
-// reservation holds slots of one word of slab.freeSlots, in which they count as allocated.
-type reservation struct {
-	slab      *slab
-	firstSlot int
-	slots     uint64
+// reservedSlot counts as allocated in its slab. It repeats the address, because other threads write the slab's cache lines.
+type reservedSlot struct {
+	memory unsafe.Pointer
+	block  Block
 }
 
 // allocators holds the idle allocators, and the totals of their allocations. A sync.Pool would drop their reservations.
@@ -40,7 +39,7 @@ func AcquireAllocator() *Allocator {
 	allocators.mutex.Lock()
 	defer allocators.mutex.Unlock()
 	if len(allocators.idle) == 0 {
-		return &Allocator{reservations: make([]reservation, len(classes))}
+		return &Allocator{reservations: make([][]reservedSlot, len(classes))}
 	}
 	return popLast(&allocators.idle)
 }
@@ -58,18 +57,17 @@ func (a *Allocator) Release() {
 // Allocate returns size bytes, at most MaxBytes, with arbitrary content and aligned to 32 bytes.
 func (a *Allocator) Allocate(size int) ([]byte, Block) {
 	c := classBySize[(size+classStep-1)/classStep]
-	reserved := &a.reservations[c.index]
-	if reserved.slots == 0 {
-		*reserved = c.reserveSlots()
+	reserved := a.reservations[c.index]
+	if len(reserved) == 0 {
+		reserved = c.reserveSlots(reserved)
 	}
-	s, slot := reserved.slab, reserved.firstSlot+bits.TrailingZeros64(reserved.slots)
-	reserved.slots &= reserved.slots - 1
+	last := len(reserved) - 1
+	a.reservations[c.index] = reserved[:last]
 	// A free block has left the CPU cache. The next one loads while the caller fills this one.
-	if reserved.slots != 0 {
-		next := reserved.firstSlot + bits.TrailingZeros64(reserved.slots)
-		prefetch.Range(&s.memory[next*c.size], 0, min(c.size, maxPrefetchedBytes))
+	if last > 0 {
+		prefetch.Range((*byte)(reserved[last-1].memory), 0, min(c.size, maxPrefetchedBytes))
 	}
 	a.blockCount++
 	a.byteCount += uint64(c.size)
-	return s.memory[slot*c.size:][:size:size], Block{s.index, uint32(slot)}
+	return unsafe.Slice((*byte)(reserved[last].memory), size), reserved[last].block
 }

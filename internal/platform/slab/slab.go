@@ -7,8 +7,10 @@ package slab
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 )
 
 const (
@@ -77,8 +79,9 @@ func buildClasses() (list []*class, bySize [MaxBytes/classStep + 1]*class) {
 	return list, bySize
 }
 
-// reserveSlots takes about reservedBytes of adjacent free slots, and at least one.
-func (c *class) reserveSlots() reservation {
+// reserveSlots fills the empty stack with at least one slot. It takes up to reservedBytes from any number of slabs,
+// because scattered writes leave only a few free slots in each.
+func (c *class) reserveSlots(stack []reservedSlot) []reservedSlot {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.partial) == 0 && pool.findExceededLimit() != nil {
@@ -89,20 +92,30 @@ func (c *class) reserveSlots() reservation {
 	if len(c.partial) == 0 {
 		c.addSlab(pool.takeSlab())
 	}
-	s, word := c.partial[len(c.partial)-1], 0
-	for s.freeSlots[word] == 0 {
-		word++
+	maxCount := (reservedBytes + c.size - 1) / c.size
+	for len(stack) < maxCount && len(c.partial) > 0 {
+		stack = c.appendFreeSlots(stack, c.partial[len(c.partial)-1], maxCount)
 	}
-	remaining := s.freeSlots[word]
-	for byteCount := 0; byteCount < reservedBytes && remaining != 0; byteCount += c.size {
-		remaining &= remaining - 1
-		s.freeCount--
+	slices.Reverse(stack)
+	c.usedCount += len(stack)
+	pool.reservedBytes.Add(uint64(len(stack) * c.size))
+	return stack
+}
+
+// appendFreeSlots reserves slots of s in address order, until s is full or stack has maxCount.
+func (c *class) appendFreeSlots(stack []reservedSlot, s *slab, maxCount int) []reservedSlot {
+	count := min(s.freeCount, maxCount-len(stack))
+	for word, end := 0, len(stack)+count; len(stack) < end; {
+		if s.freeSlots[word] == 0 {
+			word++
+			continue
+		}
+		slot := word*64 + bits.TrailingZeros64(s.freeSlots[word])
+		s.freeSlots[word] &= s.freeSlots[word] - 1
+		stack = append(stack, reservedSlot{unsafe.Pointer(&s.memory[slot*c.size]), Block{s.index, uint32(slot)}})
 	}
-	reserved := reservation{slab: s, firstSlot: word * 64, slots: s.freeSlots[word] &^ remaining}
-	s.freeSlots[word] = remaining
-	c.usedCount += bits.OnesCount64(reserved.slots)
-	pool.reservedBytes.Add(uint64(bits.OnesCount64(reserved.slots) * c.size))
-	c.setResidentFreeCount(s, max(s.residentFreeCount-bits.OnesCount64(reserved.slots), 0))
+	s.freeCount -= count
+	c.setResidentFreeCount(s, max(s.residentFreeCount-count, 0))
 	if s.freeCount == 0 {
 		c.removePartial(s)
 		if s.isTrimmed {
@@ -110,7 +123,7 @@ func (c *class) reserveSlots() reservation {
 			pool.markSlab(s, false)
 		}
 	}
-	return reserved
+	return stack
 }
 
 // Free releases a block. Nothing may read its memory afterwards.
