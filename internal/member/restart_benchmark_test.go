@@ -16,6 +16,7 @@ import (
 
 	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/member/treefiles"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/state/statemachine"
@@ -47,7 +48,8 @@ func (s *restartSource) appendCommit(batch []byte, recentIndex uint64, keyCount 
 
 func (s *restartSource) writeCheckpoint(config *ReplicaConfig) error {
 	machine := statemachine.New(1, 1, statemachine.Limits{})
-	index, loadedCount := uint64(0), 0
+	machine.Apply(1, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, statemachine.LevelCapacity)))
+	index, loadedCount := uint64(1), 0
 	for ; loadedCount < *restartKeyCount; index++ {
 		machine.Apply(index+1, statemachine.EncodeEntry(0, s.appendCommit(nil, index, 4096, func() int { loadedCount++; return loadedCount })))
 		if index%64 == 0 {
@@ -55,8 +57,27 @@ func (s *restartSource) writeCheckpoint(config *ReplicaConfig) error {
 		}
 	}
 	machine.Publish()
-	_, err := datadir.CreateStore(config, machine, false)
-	return err
+	if _, err := datadir.CreateStore(config, machine, false); err != nil {
+		return err
+	}
+	return rewriteInRanges(config, machine.State())
+}
+
+// rewriteInRanges replaces the single file of a new store by the files that a running member writes.
+func rewriteInRanges(config *ReplicaConfig, state *statemachine.State) (err error) {
+	store, err := storage.Open(config.BuildStorageOptions())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	writer, err := store.NewCheckpoint(store.Checkpoint())
+	if err != nil {
+		return err
+	}
+	writer.BatchSyncs(64 << 20)
+	plan := treefiles.NewPlan(nil, nil, &state.Snapshot, uint64(config.CheckpointLogBytes))
+	return errors.Join(state.ExportHead(writer.Add), plan.Export(state.Tree.NewSweep(), writer.StartPart, writer.Add),
+		writer.Finish(), store.CommitCheckpoint(writer, 0))
 }
 
 // extendLog appends commits of 1 to 4 uniformly random keys, which are the slowest to replay.
