@@ -136,6 +136,8 @@ func (r *CheckpointReader) Next() ([]byte, error) {
 		if err := expected.checkChecksum(r.stream); err != nil {
 			return nil, err
 		}
+		// The tree reuses these pages. A new one costs a host's page fault on a new virtual machine, and reclaim in a cgroup.
+		evictPages(r.file)
 		if err := closeOnce(&r.file); err != nil {
 			return nil, err
 		}
