@@ -20,30 +20,27 @@ const (
 type backlogTrend struct {
 	// extraFactor is getDelayFactor less 1.
 	extraFactor float64
-	// peakCost, finishedCost and growthCount describe the intervals since the queue was last short at the end of one.
-	peakCost, finishedCost, growthCount int
-	intervalEnd                         time.Duration
+	// peakCost and growthCount describe the intervals since the queue was last short at the end of one.
+	peakCost, growthCount int
+	intervalEnd           time.Duration
 }
 
-// observeBacklog takes the cost of a request that finishes, and that of the queued requests and of those in flight.
-func (t *backlogTrend) observeBacklog(cost, backlogCost int, isQueueShort, isQueueLasting bool, now time.Duration) {
-	if t.finishedCost += cost; now < t.intervalEnd {
+// observeBacklog takes the cost of the queued requests and of those in flight.
+func (t *backlogTrend) observeBacklog(backlogCost int, isQueueShort, isQueueLasting bool, now time.Duration) {
+	if now < t.intervalEnd {
 		return
 	}
 	switch {
 	case isQueueShort:
 		intervalCount := 1 + float64(now-t.intervalEnd)/float64(backlogInterval)
 		t.extraFactor = max(t.getDelayFactor()/math.Pow(delayDecay, intervalCount), 1) - 1
-		t.peakCost, t.finishedCost, t.growthCount = backlogCost, 0, 0
+		t.peakCost, t.growthCount = backlogCost, 0
 	case isQueueLasting && t.extraFactor > 0:
 		// A delay that merely stops the growth would not drain the backlog.
 		t.raiseDelayFactor(lastingDelayFactor * maxAllowedFactor)
 	case backlogCost > t.peakCost+t.peakCost/minGrowthDivisor:
 		t.peakCost = backlogCost
-		if t.growthCount++; t.growthCount > burstIntervalCount && backlogCost <= t.finishedCost {
-			// Twice the rate would have served this load, and larger batches give about that. Each step would add to its backlog.
-			t.extraFactor = max(t.extraFactor, maxAllowedFactor-1)
-		} else if t.growthCount > burstIntervalCount {
+		if t.growthCount++; t.growthCount > burstIntervalCount {
 			t.raiseDelayFactor(maxAllowedFactor)
 		}
 	}

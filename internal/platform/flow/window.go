@@ -87,7 +87,7 @@ func (w *Window) FinishRequest(cost int, startTime, now time.Duration, err error
 func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
 	isLasting := w.queueStartTime != 0 && now-w.queueStartTime >= maxBurstDuration
 	isQueueShort := w.Queue.totalCost <= shortQueueFactor*w.minLimit
-	w.backlog.observeBacklog(cost, w.inFlight+w.Queue.totalCost, isQueueShort, isLasting, now)
+	w.backlog.observeBacklog(w.inFlight+w.Queue.totalCost, isQueueShort, isLasting, now)
 	allowedDelay := time.Duration(w.backlog.getDelayFactor() * float64(burstDelay))
 	if isLasting {
 		allowedDelay = max(allowedDelay, lastingDelayFactor*burstDelay)
