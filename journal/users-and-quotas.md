@@ -69,7 +69,7 @@ state is loaded, without a majority, and against a stolen administrator's certif
 Tree nodes hold subtree totals, so a prefix is measured with two descents. But the editor must first apply its buffered
 writes, which ends a batch. The ledger therefore keeps an upper bound for each quota, which only ever accepts, and
 measures when the bound does not fit. Within 1 MiB of the quota it keeps the measured size exact instead, at one lookup for
-each write.
+each write. Since release 0.10.0 a measurement [applies no write](bugs/full-quota-forces-builds.md).
 
 `BenchmarkPrefixQuotas`: 1,000 jobs overwrite 64 keys of 100 bytes each, in batches of 64 commits. One processor of a shared
 AMD EPYC, 400,000 commits, three alternating runs. The times include building each request and hashing the tree.

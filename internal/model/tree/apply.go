@@ -46,7 +46,7 @@ func prefetchNode(n *node, nodeShape shape) {
 // applyWrites applies the writes of each of roots to its tree, and hashes the results. The writes are sorted
 // and have distinct keys. Those of one leaf are divided among goroutines in runs of about leafTaskWrites.
 //
-// It descends breadth-first, so that the cache misses of a level overlap, and then rebuilds the nodes in reverse order.
+// It descends breadth-first, so that the cache misses of a level overlap, and then rebuilds the nodes in reverse order. See journal/batched-builds.md.
 func (b *builder) applyWrites(roots []*replacement, leafTaskWrites int) {
 	visits := b.visits[:0]
 	for _, root := range roots {

@@ -38,7 +38,7 @@ const (
 // scannedKeysPerSeek visits take about as long as the lookup of one key.
 const scannedKeysPerSeek = int(timePerKey / timePerScannedKey)
 
-// One build rewrites a chunk once for all appends of an entry, so that many commits can extend one value cheaply. But a quota or
+// One build rewrites a chunk once for all appends of an entry, so that many commits can extend one value cheaply. But
 // a scan can force a build after any commit, so a commit is spared only maxSharedRewrites values that its entry has written.
 const maxSharedRewrites = 2
 
