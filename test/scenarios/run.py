@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs the cases of cases.toml against this checkout, and prints one line for each.
 
-Exits with 1 if a case fails without the message of a known issue, or if a named known issue passes. See docs/testing.md.
+Exits with 1 if a case fails without the message of a known issue, or if a named known issue passes.
+See docs/testing.md.
 """
 
 import argparse
