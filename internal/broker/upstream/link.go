@@ -11,6 +11,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/flow"
 	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
 )
@@ -67,6 +68,8 @@ type dialer struct {
 	answerQuery        QueryHandler
 	nextRefusalLogTime time.Duration
 	grantUsers         []uint32 // of the last SubscribeUsers
+	// baseline is of the reference latencies of standbySet's rounds.
+	baseline flow.Baseline
 	// The remaining fields are scratch space.
 	codec    wire.Codec
 	frame    []byte
@@ -467,7 +470,8 @@ func (l *Link) getHealth() linkHealth {
 		return silent
 	case l.quorumAge > MaxQuorumAge:
 		return withoutQuorum
-	case l.quorumAge > laggingQuorumAge && l.config.Role == role.TopRelay, l.hasBulkDialFailed:
+	case l.config.Role == role.TopRelay && l.quorumAge > laggingQuorumAge && l.quorumAge > laggingQuorumAge+2*l.baseline.ComputeLatency(l.loop.Now()),
+		l.hasBulkDialFailed:
 		return lagging
 	default:
 		return healthy

@@ -65,9 +65,6 @@ type standbySet struct {
 	newestVersion uint64
 	frameGuard    frameGuard
 	comparison    linkComparison
-	// baseline is of the rounds' reference latencies, and baselineLatency its last value.
-	baseline        flow.Baseline
-	baselineLatency time.Duration
 
 	round        *flow.Round // the newest
 	isRoundOpen  bool
@@ -217,9 +214,9 @@ func (s *standbySet) finishRound() {
 	parent, now := s.getParent(), s.loop.Now()
 	duration, suspectTime := now-s.round.StartTime, cmp.Or(s.suspectTime, s.round.StartTime)
 	isStalled := parent != nil && s.config.Role == role.TopRelay && min(now-suspectTime, parent.measureSilence()) >= stallTimeout
-	reference := s.findReferenceLatency(isStalled)
+	reference, baseline := s.findReferenceLatency(isStalled), s.baseline.ComputeLatency(now)
 	isParentDue := parent != nil && s.standbys[parent.parentIndex].latency == 0 &&
-		(duration < 3*suspectRoundInterval/2 && !isStalled || duration <= flow.AddMargin(max(reference, s.baselineLatency)))
+		(duration < 3*suspectRoundInterval/2 && !isStalled || duration <= flow.AddMargin(max(reference, baseline)))
 	if duration < dialTimeout && (isParentDue || reference == 0 || !s.round.IsDecided(now)) {
 		s.timer.Reset(s.addJitter(suspectRoundInterval))
 		return
@@ -236,7 +233,7 @@ func (s *standbySet) finishRound() {
 		return
 	}
 	if reference != 0 {
-		s.baselineLatency = s.baseline.AddSample(reference, now)
+		s.baseline.AddSample(reference, now)
 	}
 	var bestGain flow.Gain
 	for index := range s.standbys {
@@ -247,7 +244,7 @@ func (s *standbySet) finishRound() {
 		}
 		s.hasRecentLoss = s.hasRecentLoss || current.score.HasRecentLoss(candidate.score)
 		candidate.jitter.AddLatency(candidate.latency)
-		latency := max(cmp.Or(candidate.latency, duration), reference, s.baselineLatency)
+		latency := max(cmp.Or(candidate.latency, duration), reference, baseline)
 		candidate.gain.AddChildRound(cmp.Or(current.latency, duration)-candidate.jitter.ComputeExcessNoise(), latency)
 		bestGain = max(bestGain, candidate.gain)
 	}

@@ -91,37 +91,36 @@ func TestMembersShareABurstOfReadsWithoutMoves(t *testing.T) {
 	}
 }
 
-// varyDelay sets delay to a new value of up to maxDelay about once a second.
-func (r *run) varyDelay(delay *time.Duration, maxDelay time.Duration) {
-	*delay = r.DrawDuration(0, maxDelay)
-	r.Schedule(r.DrawDuration(500*time.Millisecond, 1500*time.Millisecond), func() { r.varyDelay(delay, maxDelay) })
+// varyDelay sets delay to a new value of up to maxDelay about once in each interval.
+func (r *run) varyDelay(delay *time.Duration, maxDelay, interval time.Duration) {
+	*delay = time.Duration(r.Random.Float64() * float64(maxDelay))
+	r.Schedule(r.DrawDuration(interval/2, interval*3/2), func() { r.varyDelay(delay, maxDelay, interval) })
 }
 
 // The fastest parent of one moment is not that of the next, so a move gains nothing.
 func TestFewBrokersMoveBetweenParentsThatVaryAlike(t *testing.T) {
 	const onsetTime, duration = 2 * time.Second, 8 * time.Second
-	for name, vary := range map[string]func(*run) (children []*Node){
-		"followers": func(r *run) []*Node {
-			for _, n := range r.ListFollowers() {
-				r.varyDelay(&n.AddedBuildTime, 150*time.Millisecond)
-			}
-			return r.Relays
-		},
-		"relays": func(r *run) []*Node {
-			for _, n := range r.Relays {
-				r.varyDelay(&n.Machine.SendDelay, 100*time.Millisecond)
-			}
-			return r.Leaves
-		},
+	for name, test := range map[string]struct {
+		maxBuildTime, maxRelayDelay, interval time.Duration
+		maxMoveCount                          int
+	}{
+		"followers":                 {150 * time.Millisecond, 0, time.Second, 6},
+		"followers that report lag": {400 * time.Millisecond, 0, 200 * time.Millisecond, 20},
+		"relays":                    {0, 100 * time.Millisecond, time.Second, 16},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := startScaledRun(t, *firstSeed, Scale{MemberCount: 5, RelayCount: 8, LeavesPerRelay: 2, CommitsPerSecond: 400, ReadsPerSecond: 2000})
-			children := vary(r)
+			for _, n := range r.ListFollowers() {
+				r.varyDelay(&n.AddedBuildTime, test.maxBuildTime, test.interval)
+			}
+			for _, n := range r.Relays {
+				r.varyDelay(&n.Machine.SendDelay, test.maxRelayDelay, test.interval)
+			}
 			r.Run(onsetTime)
 			previousCount := r.SumCounters().ParentConnections
 			r.measurePeriod("varying", duration)
-			if moveCount := r.SumCounters().ParentConnections - previousCount; moveCount > len(children)*3/4 {
-				t.Errorf("%d children made %d moves, expected at most %d", len(children), moveCount, len(children)*3/4)
+			if moveCount := r.SumCounters().ParentConnections - previousCount; moveCount > test.maxMoveCount {
+				t.Errorf("the brokers made %d moves, expected at most %d", moveCount, test.maxMoveCount)
 			}
 		})
 	}

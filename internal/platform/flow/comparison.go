@@ -142,16 +142,25 @@ type Baseline struct {
 	nextInterval int64
 }
 
-// AddSample keeps latency if it is the first of its interval, and returns the baseline, or zero if it is low. An interval without a sample counts as zero.
-func (b *Baseline) AddSample(latency, now time.Duration) time.Duration {
-	interval := int64(now / baselineInterval)
-	for b.nextInterval = max(b.nextInterval, interval-baselineSampleCount); b.nextInterval <= interval; b.nextInterval++ {
-		b.samples[b.nextInterval%baselineSampleCount] = 0
-		b.samples[interval%baselineSampleCount] = latency
+// AddSample gives latency, which ends now, to the intervals that it spans and that have no sample.
+func (b *Baseline) AddSample(latency, now time.Duration) {
+	b.fillIntervals(0, now-latency-baselineInterval)
+	b.fillIntervals(latency, now)
+}
+
+// fillIntervals stores latency from nextInterval up to the interval of lastTime.
+func (b *Baseline) fillIntervals(latency, lastTime time.Duration) {
+	lastInterval := int64(lastTime / baselineInterval)
+	for b.nextInterval = max(b.nextInterval, lastInterval-baselineSampleCount); b.nextInterval <= lastInterval; b.nextInterval++ {
+		b.samples[b.nextInterval%baselineSampleCount] = latency
 	}
-	sorted := b.samples
-	slices.Sort(sorted[:])
-	if baseline := sorted[baselineSampleCount-baselineRank]; baseline >= minBaseline {
+}
+
+// ComputeLatency returns the baseline, or zero if it is low.
+func (b Baseline) ComputeLatency(now time.Duration) time.Duration {
+	b.fillIntervals(0, now-baselineInterval)
+	slices.Sort(b.samples[:])
+	if baseline := b.samples[baselineSampleCount-baselineRank]; baseline >= minBaseline {
 		return baseline
 	}
 	return 0

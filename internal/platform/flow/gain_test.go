@@ -91,7 +91,8 @@ func TestBaselineFollowsOnlyRepeatedRecentLatencies(t *testing.T) {
 		var actual time.Duration
 		now += phase.pause
 		for endTime := now + phase.duration; now < endTime; now += 10 * millisecond {
-			actual = baseline.AddSample(phase.latency, now)
+			baseline.AddSample(phase.latency, now)
+			actual = baseline.ComputeLatency(now)
 		}
 		if actual != phase.expected {
 			t.Fatalf("the baseline is %v after %+v", actual, phase)
