@@ -8,7 +8,7 @@ The assignment in the cluster file is even. But a relay took all its load to a n
 ## Method
 
 `loadsim`, with five members and 32 relays whose reads miss. Each follower's link carries 1.5 times its share, and all hosts have steal time. The period is 17 s, from 3 s after the trigger.
-Cells are the moves, and then handoff p50 and p99 in ms, for each seed. A dash means unanswered calls.
+Cells are the moves, and then handoff p50 and p99 in ms, for each seed. A dash means calls that were unanswered 0.2 s after the period.
 
 ## A better choice of parents alone fails
 
@@ -22,7 +22,7 @@ Cells are the moves, and then handoff p50 and p99 in ms, for each seed. A dash m
 | **Stripes, without it** | 0: 30, 71; 0: 29, 66; 1: 29, 71 | 0: 38, 327; 1: 41, 320; 2: 50, 404 |
 
 *Wrong guess:* that a deterministic destination, and a move only from an outlier, would settle. Near capacity, a relay is too large a unit: whoever takes it becomes the outlier.
-So the load must not depend on the parent. With stripes, the random delay and its judgment of "steady" followers were deleted. They had only halved the moves between followers whose lag varies, which the [last section](#moves) addresses.
+So the load must not depend on the parent. With stripes, the random delay and its judgment of "steady" followers were deleted. They had only halved the moves between followers whose lag varies, which the [next change](#moves) addresses.
 
 In the second column, staying is still better than leaving, since three followers hardly carry the load. With links of 1.25 times the share, the steal time overloads the store under every rule.
 
@@ -66,19 +66,44 @@ Not striped: reads that need a newer version, wide reads, tree nodes, and the fe
 
 ## Moves
 
-Children also followed whichever parent was fastest at the moment. Two changes apply to relays and leaves:
+Children also followed whichever parent was fastest at the moment. On 12,160 brokers under overload, most moves had another cause: up to 654 relays in 10 s left a follower that reported 400 ms of lag, and a follower had 0 to 111 of 160.
 
-- An alternative counts as no faster than the node by which half of the compared ones have answered. With four followers, two must beat the parent.
-- It also counts as no faster than that latency was in a quarter of the last 4 s (`flow.Baseline`), if this is 12 ms or more.
+- An alternative now counts as no faster than the node by which half of the compared ones have answered. With four followers, two must beat the parent.
+- It also counts as no faster than it was in a quarter of the last 4 s (`flow.Baseline`), if this is 12 ms or more.
+- The 400 ms of lag grow by twice the lowest baseline of the other followers.
 
-`TestFewBrokersMoveBetweenParentsThatVaryAlike`, in four seeds, from 2 s after the variation starts:
+`TestFewBrokersMoveBetweenParentsThatVaryAlike`, from 2 s after the variation starts. Cells are the moves in 8 s, and handoff p50 in ms, over four to eight seeds.
 
-| Moves in 8 s; handoff p50; p99 | Stripes only | With both changes |
-|---|---|---|
-| 8 relays, whose followers lag by up to 300 ms | 9 to 16; 33 to 43; 122 to 176 | 0 to 1; 44 to 51; 147 to 176 |
-| 16 leaves, whose relays add up to 100 ms | 23 to 40; 143 to 196; 392 to 405 | 4 to 8; 188 to 243; 364 to 411 |
+| | Stripes only | One baseline, of the rounds' best latencies | And the rule for lag | **A baseline for each node** |
+|---|---|---|---|---|
+| 8 relays; followers lag by up to 300 ms | 9 to 16; 33 to 43 | 0 to 1; 44 to 51 | 0 to 2; 36 to 56 | 0 to 1; 37 to 56 |
+| They lag by up to 800 ms | | 24 to 58; 114 to 133 | 2 to 9; 98 to 128 | 0 to 6; 104 to 151 |
+| 16 leaves; relays add up to 100 ms | 23 to 40; 143 to 196 | 4 to 8; 188 to 243 | 2 to 17; 184 to 266 | 0 to 5; 142 to 251 |
 
-- **The price is the median,** about a quarter more. Following the fastest does pay while it has spare capacity, which these relays' small load leaves it. All 8 then shared one follower.
-- After a period in which all parents were slow, a move to one that recovers first starts up to 3 s later. Without the threshold of 12 ms that failed `TestLeafLeavesSlowRelayAndReturns`.
-- The baseline needs a second to rise, so each child may still move once at the onset.
+With the 32 relays and limited links above, and lags of up to 800 ms that change five times a second, the rule for lag cut 182 and 216 moves in 12 s to 9 and 12. Handoff p50 fell from 291 and 257 ms to 151, and read p99 from 689 and 523 to 129 and 142.
+With lags that change every 1.5 s, 172 moves became 42 and 27, and one follower still had up to 24 relays.
+
+- **With spare capacity, the price is the median,** about a quarter more. Following the fastest then pays: all 8 relays shared one follower.
+- A move to a node that was slow a moment ago starts up to 3 s later. Without the threshold of 12 ms, that failed `TestLeafLeavesSlowRelayAndReturns`.
+- The baseline needs a second to rise, so a child may still move at the onset: 13 and 17 moves of 48 leaves in the first 10 s, against 119 and 115.
+- A slow probe counts for at most two of the baseline's 16 intervals. When it counted for all that it spanned, one stall of all followers blocked moves for 3 s.
 - Requiring both of a leaf's alternatives to be faster left no move at all. It was rejected: with a tenth of the relays slow, a fifth of their leaves would stay for good.
+
+## The cost of a start's reads on one machine
+
+`exchange --scale dense --exchange-mode fence --brokers 8 --ranks 100000 --sessions 125000 --keys 500000 --commit-rate 15000 --read-rate 800000`, on 18 cores. The reads took 0.35 to 0.74 s in all variants.
+
+- **The windows are not the limit.** With 1, 4 and 16 times the least window, the reads took 0.69 and 0.51 s, 0.74 and 0.52, and 0.56 and 0.53.
+- **Stripes gain nothing here,** since all processes share the cores: 0.42 to 0.56 s with them, and 0.35 to 0.51 without. Other jobs' p99 was 28 and 32 ms, against 35 and 38.
+- A broker's one loop was 69% busy, and took 1.45 µs for each key, the other jobs' included. A member took about 0.5 µs to find a fetched key. All processes together used 14 of the 18 cores.
+
+| Of a broker's time | Percent |
+|---|---|
+| System calls | 22 |
+| Cache lookups: on arrival, after the queue, and after the fetch | 18 |
+| Filling the cache | 11 |
+| Encoding the reply | 6 |
+| Sharing and sending fetches | 6 |
+| Receiving TLS, with its system calls | 6 |
+
+No term is large. Dropping the two repeated lookups would save at most a tenth, and was not built. The reads of 200,000 ranks are 3.2M keys, so brokers need about 4.6 CPU seconds, and no fewer than 0.3 s on 16 loops.

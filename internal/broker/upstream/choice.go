@@ -21,7 +21,7 @@ const (
 	deadLeaderSilence = 2 * time.Second
 	// MaxQuorumAge is the time without a majority after which a broker looks for another parent: about two election timeouts.
 	MaxQuorumAge = 1500 * time.Millisecond
-	// A role.TopRelay also leaves a follower that reports a quorum age above laggingQuorumAge, plus twice the followers' flow.Baseline.
+	// A role.TopRelay also leaves a follower that reports a quorum age above laggingQuorumAge, plus twice the lowest flow.Baseline of the others.
 	laggingQuorumAge = 400 * time.Millisecond
 	// A second candidate starts after dialStagger, since the fault that hit the parent may have hit the first one's server.
 	dialStagger       = 100 * time.Millisecond
@@ -178,6 +178,8 @@ func (u *Upstream) dialPreferredParent() {
 		u.rebalanceCount++
 	}
 }
+
+func (u *Upstream) findLowestBaseline() time.Duration { return u.standbys.findLowestBaseline() }
 
 func (u *Upstream) isReadingFromLeader() bool {
 	return u.getRank(u.parent.parentIndex) == len(u.config.Parents)

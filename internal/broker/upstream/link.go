@@ -11,7 +11,6 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
-	"holloway.example/rootcast/internal/platform/flow"
 	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
 )
@@ -47,6 +46,7 @@ type pendingCall struct {
 type linkObserver interface {
 	Parent() *Link
 	collectEvidence() wire.Evidence
+	findLowestBaseline() time.Duration
 	handleWelcome(l *Link, welcome *wire.Welcome)
 	handleAnnounce(l *Link, announce *wire.Announce, hasLeaderChanged bool)
 	handleRoster(l *Link, roster *wire.Roster)
@@ -68,8 +68,6 @@ type dialer struct {
 	answerQuery        QueryHandler
 	nextRefusalLogTime time.Duration
 	grantUsers         []uint32 // of the last SubscribeUsers
-	// baseline is of the reference latencies of standbySet's rounds.
-	baseline flow.Baseline
 	// The remaining fields are scratch space.
 	codec    wire.Codec
 	frame    []byte
@@ -470,7 +468,7 @@ func (l *Link) getHealth() linkHealth {
 		return silent
 	case l.quorumAge > MaxQuorumAge:
 		return withoutQuorum
-	case l.config.Role == role.TopRelay && l.quorumAge > laggingQuorumAge && l.quorumAge > laggingQuorumAge+2*l.baseline.ComputeLatency(l.loop.Now()),
+	case l.config.Role == role.TopRelay && l.quorumAge > laggingQuorumAge && l.quorumAge > laggingQuorumAge+2*l.observer.findLowestBaseline(),
 		l.hasBulkDialFailed:
 		return lagging
 	default:

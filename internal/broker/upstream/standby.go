@@ -46,8 +46,9 @@ type standby struct {
 	// On an alternative, it stays set until the linkComparison ends.
 	hasLateLink bool
 	// gain is over the current parent.
-	gain   flow.Gain
-	jitter flow.Jitter
+	gain     flow.Gain
+	jitter   flow.Jitter
+	baseline flow.Baseline
 	// leaveTime is when this broker last left the node for its latency, or zero.
 	leaveTime time.Duration
 }
@@ -166,6 +167,9 @@ func (s *standbySet) startRound() {
 			} else if isParent && err == nil {
 				parent.load.addLatency(s.loop.Now()-round.StartTime, nil)
 			}
+			if err == nil {
+				candidate.baseline.AddSample(s.loop.Now()-round.StartTime, s.loop.Now())
+			}
 			isStalled := isParent && (parent.hasOverdueFetch() || parent.isBlockedByFrame())
 			if round != s.round || isStalled || !isCompared {
 				return
@@ -214,9 +218,9 @@ func (s *standbySet) finishRound() {
 	parent, now := s.getParent(), s.loop.Now()
 	duration, suspectTime := now-s.round.StartTime, cmp.Or(s.suspectTime, s.round.StartTime)
 	isStalled := parent != nil && s.config.Role == role.TopRelay && min(now-suspectTime, parent.measureSilence()) >= stallTimeout
-	reference, baseline := s.findReferenceLatency(isStalled), s.baseline.ComputeLatency(now)
+	reference := s.findReferenceLatency(isStalled)
 	isParentDue := parent != nil && s.standbys[parent.parentIndex].latency == 0 &&
-		(duration < 3*suspectRoundInterval/2 && !isStalled || duration <= flow.AddMargin(max(reference, baseline)))
+		(duration < 3*suspectRoundInterval/2 && !isStalled || duration <= flow.AddMargin(max(reference, s.findLowestBaseline())))
 	if duration < dialTimeout && (isParentDue || reference == 0 || !s.round.IsDecided(now)) {
 		s.timer.Reset(s.addJitter(suspectRoundInterval))
 		return
@@ -232,9 +236,6 @@ func (s *standbySet) finishRound() {
 		s.startRound()
 		return
 	}
-	if reference != 0 {
-		s.baseline.AddSample(reference, now)
-	}
 	var bestGain flow.Gain
 	for index := range s.standbys {
 		candidate := &s.standbys[index]
@@ -244,7 +245,7 @@ func (s *standbySet) finishRound() {
 		}
 		s.hasRecentLoss = s.hasRecentLoss || current.score.HasRecentLoss(candidate.score)
 		candidate.jitter.AddLatency(candidate.latency)
-		latency := max(cmp.Or(candidate.latency, duration), reference, baseline)
+		latency := max(cmp.Or(candidate.latency, duration), reference, candidate.baseline.ComputeLatency(now))
 		candidate.gain.AddChildRound(cmp.Or(current.latency, duration)-candidate.jitter.ComputeExcessNoise(), latency)
 		bestGain = max(bestGain, candidate.gain)
 	}
@@ -268,7 +269,7 @@ func (s *standbySet) findReferenceLatency(isAnyNode bool) time.Duration {
 		if candidate.latency != 0 {
 			latencies = append(latencies, candidate.latency)
 		}
-		if !isAnyNode && s.getParent() != nil && s.isCompared(index) && candidate.link != nil && candidate.link.isWelcomed {
+		if !isAnyNode && s.isConnected(index) {
 			nodeCount++
 		}
 	}
@@ -277,6 +278,26 @@ func (s *standbySet) findReferenceLatency(isAnyNode bool) time.Duration {
 		return latencies[index]
 	}
 	return 0
+}
+
+// findLowestBaseline returns the lowest flow.Baseline of the connected alternatives, or zero.
+func (s *standbySet) findLowestBaseline() time.Duration {
+	var baselines []time.Duration
+	for index := range s.standbys {
+		if s.isConnected(index) && index != s.getParent().parentIndex {
+			baselines = append(baselines, s.standbys[index].baseline.ComputeLatency(s.loop.Now()))
+		}
+	}
+	if len(baselines) == 0 {
+		return 0
+	}
+	return slices.Min(baselines)
+}
+
+// isConnected reports whether the node with index is compared and has a working standby link.
+func (s *standbySet) isConnected(index int) bool {
+	l := s.standbys[index].link
+	return l != nil && l.isWelcomed && s.getParent() != nil && s.isCompared(index)
 }
 
 // selectFasterParent returns the index of an alternative with more than minGain, of which there must be one. It takes
@@ -309,7 +330,7 @@ func (s *standbySet) selectHedgeLink() *Link {
 	parent := s.getParent()
 	var best standby
 	for index, candidate := range s.standbys {
-		if parent != nil && index != parent.parentIndex && s.isCompared(index) && candidate.link != nil && candidate.link.isWelcomed &&
+		if s.isConnected(index) && index != parent.parentIndex &&
 			(best.link == nil || candidate.score.CountLateRounds() < best.score.CountLateRounds()) {
 			best = candidate
 		}

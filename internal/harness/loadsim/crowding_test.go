@@ -105,7 +105,7 @@ func TestFewBrokersMoveBetweenParentsThatVaryAlike(t *testing.T) {
 		maxMoveCount                          int
 	}{
 		"followers":                 {150 * time.Millisecond, 0, time.Second, 6},
-		"followers that report lag": {400 * time.Millisecond, 0, 200 * time.Millisecond, 20},
+		"followers that report lag": {400 * time.Millisecond, 0, 200 * time.Millisecond, 16},
 		"relays":                    {0, 100 * time.Millisecond, time.Second, 16},
 	} {
 		t.Run(name, func(t *testing.T) {

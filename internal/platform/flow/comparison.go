@@ -134,7 +134,7 @@ const (
 	minBaseline = 2 * maxNoise
 )
 
-// Baseline is the latency that good nodes reached in a quarter of the last 4 s. A node that is faster than that now may be as slow
+// Baseline is the latency that a node reached in a quarter of the last 4 s. If it is faster now, it may be as slow
 // a moment later, so a move to it gains nothing. A short stall does not raise it. The zero value has no sample.
 type Baseline struct {
 	// samples is indexed by the number of the interval, and nextInterval follows that of the newest one.
@@ -142,9 +142,9 @@ type Baseline struct {
 	nextInterval int64
 }
 
-// AddSample gives latency, which ends now, to the intervals that it spans and that have no sample.
+// AddSample gives latency, which ends now, to the last two intervals that it spans, unless they have a sample.
 func (b *Baseline) AddSample(latency, now time.Duration) {
-	b.fillIntervals(0, now-latency-baselineInterval)
+	b.fillIntervals(0, now-min(latency, baselineInterval)-baselineInterval)
 	b.fillIntervals(latency, now)
 }
 
