@@ -89,6 +89,9 @@ With lags that change every 1.5 s, 172 moves became 42 and 27, and one follower 
 - A slow probe counts for at most two of the baseline's 16 intervals. When it counted for all that it spanned, one stall of all followers blocked moves for 3 s.
 - Requiring both of a leaf's alternatives to be faster left no move at all. It was rejected: with a tenth of the relays slow, a fifth of their leaves would stay for good.
 
+`TestStealTimeOnAllHostsMovesNothing` then failed at its seed. In a burst of steal time, a leaf's gain touched 200 ms once, and from there it could only grow, although the burst had ended.
+That rule lets the siblings of a first mover follow from an overloaded parent. It now applies only if the parent was late in eight consecutive rounds. Seeds 1 to 6 have no move, and still leave a capped or starved parent in time.
+
 ## The cost of a start's reads on one machine
 
 `exchange --scale dense --exchange-mode fence --brokers 8 --ranks 100000 --sessions 125000 --keys 500000 --commit-rate 15000 --read-rate 800000`, on 18 cores. The reads took 0.35 to 0.74 s in all variants.

@@ -72,6 +72,8 @@ type standbySet struct {
 	requestCount int // since the start of round
 	// hasRecentLoss is set while the parent has lost a recent round. The next then follows after minRoundInterval.
 	hasRecentLoss bool
+	// isParentOverloaded is set once constant lateness has given a sufficient gain. A parent that only stalls at times keeps its children if it recovers.
+	isParentOverloaded bool
 	// probesLeader adds the leader to the next round, for SelectFetchLink only.
 	probesLeader bool
 	// suspectTime is the start of the first of the current consecutive rounds, or zero.
@@ -246,9 +248,14 @@ func (s *standbySet) finishRound() {
 		s.hasRecentLoss = s.hasRecentLoss || current.score.HasRecentLoss(candidate.score)
 		candidate.jitter.AddLatency(candidate.latency)
 		latency := max(cmp.Or(candidate.latency, duration), reference, candidate.baseline.ComputeLatency(now))
-		candidate.gain.AddChildRound(cmp.Or(current.latency, duration)-candidate.jitter.ComputeExcessNoise(), latency)
+		addRound := candidate.gain.AddRound
+		if s.isParentOverloaded {
+			addRound = candidate.gain.AddChildRound
+		}
+		addRound(cmp.Or(current.latency, duration)-candidate.jitter.ComputeExcessNoise(), latency)
 		bestGain = max(bestGain, candidate.gain)
 	}
+	s.isParentOverloaded = bestGain.IsSufficient() && (s.isParentOverloaded || current.score.IsConstantlyLate())
 	switch {
 	case bestGain == 0:
 	case isStalled || bestGain.IsDecisive():

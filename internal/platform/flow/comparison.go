@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -46,6 +47,9 @@ func (s *Score) MarkTimely() { *s &^= 1 }
 // CountLateRounds returns the number of rounds without a timely answer.
 func (s Score) CountLateRounds() int { return bits.OnesCount32(uint32(s)) }
 
+// IsConstantlyLate reports whether the node was late in each of the last eight rounds, as behind a queue.
+func (s Score) IsConstantlyLate() bool { return uint8(s) == math.MaxUint8 }
+
 // IsDecisivelyBetter reports whether the node with score other is slow beside this one.
 func (s Score) IsDecisivelyBetter(other Score) bool { return s.hasLead(other, decisiveLead) }
 
@@ -83,8 +87,8 @@ func (g *Gain) AddRound(current, alternative time.Duration) {
 	*g = min(max(*g+saved, 0), decisiveGain)
 }
 
-// AddChildRound is AddRound for a broker, whose sufficient gain only grows. When the first child leaves an overloaded
-// parent, its siblings have sufficient gains too and follow. They would otherwise stay, just within the margin.
+// AddChildRound is AddRound for the child of an overloaded parent, whose sufficient gain only grows. When the first child
+// leaves, its siblings have sufficient gains too and follow. They would otherwise stay, just within the margin.
 func (g *Gain) AddChildRound(current, alternative time.Duration) {
 	previous := *g
 	g.AddRound(current, alternative)
