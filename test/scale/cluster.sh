@@ -7,7 +7,7 @@
 #   start-brokers [FLAG...]        Starts this host's relay and leaves.
 #   generate NAME INDEX COUNT [FLAG...]   Runs generator INDEX of COUNT on this host's leaves.
 #   stop member|relay|leaves [SIGNAL]
-#   sample NAME                    Until SIGTERM, records this host's usage, sockets and metrics for shares.py.
+#   sample NAME [FLAG...]          Until SIGTERM, records this host's usage, sockets and metrics for shares.py.
 #   profile NAME SECONDS           Writes the CPU profiles of this host's member, relay and first leaf.
 #
 # $HOST is this machine's name or IP address. $BIN has rootcast, rootcast-bench and sample, $STATE holds data, sockets and
@@ -84,7 +84,7 @@ sample() {
   for role in "${!metrics_ports[@]}"; do
     [[ ! -f $STATE/$role.pids ]] || arguments+=(-metrics "$role=$profile_host:${metrics_ports[$role]}")
   done
-  exec "$BIN/sample" "${arguments[@]}" -role "member=^$BIN/rootcast member run .*--name $host_name " \
+  exec "$BIN/sample" "${arguments[@]}" "${@:2}" -role "member=^$BIN/rootcast member run .*--name $host_name " \
     -role "relay=^$BIN/rootcast broker .*--name $host_name-0 " -role "leaves=^$BIN/rootcast broker .*--name $host_name-" \
     -role "ranks=^$BIN/rootcast-bench serve-ranks" -role "generator=^$BIN/(rootcast-bench|hops|durability) " >"$OUTPUT/$1.samples.gz"
 }
