@@ -90,7 +90,7 @@ func main() {
 	brokers := flag.String("brokers", "", "the brokers' hosts, separated by spaces")
 	ownHost := flag.String("host", "", "this machine's entry in -members or -brokers")
 	port := flag.String("port", "7398", "the TCP port on every host")
-	interval := flag.Duration("interval", 100*time.Millisecond, "the mean time between handoffs")
+	interval := flag.Duration("interval", time.Second, "the mean time between one machine's handoffs; at 200ms, 160 machines took 0.6 cores of each member")
 	duration := flag.Duration("duration", time.Minute, "the measured time")
 	flag.Parse()
 

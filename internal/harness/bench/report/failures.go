@@ -36,8 +36,8 @@ var metricNames = [metricCount]string{
 	MetricRenewal: "renewal", MetricJobStart: "job start", MetricOperation: "operation",
 }
 
-// errorVariablePattern matches the parts of a message that differ between calls: quoted strings, numbers and durations.
-var errorVariablePattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[0-9][0-9.]*(?:[nµm]?s\b)?`)
+// errorVariablePattern matches the parts of a message that differ between calls: quoted strings, durations, and numbers or lists of them.
+var errorVariablePattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[0-9][0-9.]*(?:[nµm]?s\b|(?:, [0-9]+)*)`)
 
 // Failure is one failed call.
 type Failure struct {

@@ -170,7 +170,7 @@ func TestMergeGroupsFailuresByCallStageAndError(t *testing.T) {
 	for index := range 2 {
 		result := newReport(index, 1, time.Millisecond)
 		for version := range 3 {
-			err := fmt.Errorf("key %q lacks version %d after %s", strings.Repeat("k", version), version, time.Duration(version)*700*time.Millisecond)
+			err := fmt.Errorf("key %q lacks versions %s7 after %s", strings.Repeat("k", version), strings.Repeat("12, ", version), time.Duration(version)*700*time.Millisecond)
 			result.Failures.Record(NewFailure(MetricRead, StageCalled, fmt.Sprint(index, "/7"), time.Now(), err))
 		}
 		result.Failures.Record(NewFailure(MetricCommit, StageLate, "0/1", time.Now(), errors.New("overloaded")))
@@ -181,7 +181,7 @@ func TestMergeGroupsFailuresByCallStageAndError(t *testing.T) {
 		t.Fatal(err)
 	}
 	groups := merged.Summarize().Failures
-	if len(groups) != 2 || groups[0].FailureKey != (FailureKey{"read", StageCalled, "key * lacks version * after *"}) ||
+	if len(groups) != 2 || groups[0].FailureKey != (FailureKey{"read", StageCalled, "key * lacks versions * after *"}) ||
 		groups[0].Count != 6 || groups[0].CountsByBroker["1/7"] != 3 || groups[1].CountsByBroker["0/1"] != 2 {
 		t.Errorf("the groups are %v, expected 6 reads on two brokers and 2 commits on one", groups)
 	}
