@@ -24,6 +24,7 @@ Cells are the moves, and then handoff p50 and p99 in ms, for each seed. A dash m
 *Wrong guess:* that a deterministic destination, and a move only from an outlier, would settle. Near capacity, a relay is too large a unit: whoever takes it becomes the outlier.
 So the load must not depend on the parent. With stripes, the random delay and its judgment of "steady" followers were deleted. They had only halved the moves between followers whose lag varies, which the [next change](#moves) addresses.
 
+These two rows have the threshold of an eighth, which is described below. With the final rule, two seeds gave 0: 31, 71; 0: 30, 73, and 1: 53, 543; 0: 68, 190.
 In the second column, staying is still better than leaving, since three followers hardly carry the load. With links of 1.25 times the share, the steal time overloads the store under every rule.
 
 ## Stripes
@@ -55,12 +56,32 @@ The parent gets a second request for only the other keys. `TestStripedReadsEqual
 | If the parent is slow by `AddMargin` | Never | 1.10, 77 | 1.41, 76 |
 | If the parent is an eighth slower | Never | 1.06, 82 | 1.27, 81 |
 | The same | If the parent has twice its latency with the margin | 0.90, 124 | 1.04, 115 |
-| **The same** | **Three times** | **0.94, 100** | **1.07, 101** |
+| The same | Three times | 0.94, 100 | 1.07, 101 |
+| **If the parent is slow by `AddMargin`, in chunks of 128 keys** | **Three times** | **0.92, 106** | **1.07, 96** |
 
 - **Unconditional stripes were slower than none.** Four times the connections carry smaller packets, and a member's packet rate is finite. So equally loaded members share nothing.
 - **The leader's link is not free.** It shortens the reads by 11 to 16%, and adds 20 ms to the other jobs' p99 meanwhile. It is used only while `BurstDetector` reports a burst, so never under a lasting load.
-- With steal time on all hosts, the chosen rule took 1.08 s with a p99 of 123 ms, against 1.21 and 93.
-- A fetch that has not queued is striped only if the parent is slow by `AddMargin`. A lasting load does not queue, because its window grows to twice its rate whatever the latency.
+- Fetches that have not queued are striped too. A lasting load does not queue, because its window grows to twice its rate whatever the latency.
+
+### On many machines
+
+The row before the last ran on five members and 110 relays with real links, in starts of 1M ranks. One follower had 35 to 47% steal time, and in three of the four starts with stripes it served nothing.
+
+| | The median machine's reads, s | Other jobs' handoff p99, ms; that of `hops` |
+|---|---|---|
+| Without stripes | 3.7, 3.3 | 285; 195 |
+| With them | 4.2, 3.2; 4.4, 3.8 | 360; 214, and 455; 249 |
+
+**That is no gain, and probably a loss.** The load did spread: followers with 1 to 4 children sent 250 to 330 MB/s, and the leader 100 to 190. But the members' tunnels were at the limit of their CPUs, and sent about a tenth fewer bytes for that time.
+Real latencies nearly always differ by an eighth, so the stripes were in effect unconditional. The simulation shows it with steal time, 8 ms of jitter and three times the cost of a packet, on 32 relays:
+
+| Rule | Equal links: s, p99, packets | One follower has 30% |
+|---|---|---|
+| No stripes | 1.17, 92, 32,500 | 2.08, 91, 38,400 |
+| An eighth slower | 1.20, 101, 35,600 | 1.47, 134, 39,000 |
+| `AddMargin` | 1.14, 98, 32,900 | 1.47, 125, 37,800 |
+| **`AddMargin`, in chunks of 128 keys** | **1.12, 87, 33,000** | **1.34, 112, 35,700** |
+| In chunks of 256 | 1.15, 109, 33,200 | 1.47, 147, 36,300 |
 
 Not striped: reads that need a newer version, wide reads, tree nodes, and the fetches of a leaf below a relay, whose parent announces only the keys that it has returned.
 
@@ -82,6 +103,8 @@ Children also followed whichever parent was fastest at the moment. On 12,160 bro
 
 With the 32 relays and limited links above, and lags of up to 800 ms that change five times a second, the rule for lag cut 182 and 216 moves in 12 s to 9 and 12. Handoff p50 fell from 291 and 257 ms to 151, and read p99 from 689 and 523 to 129 and 142.
 With lags that change every 1.5 s, 172 moves became 42 and 27, and one follower still had up to 24 relays.
+
+On 160 relays under overload, the moves for latency fell from about 670 in a run to about 27 with the first two rules. Those runs preceded the rule for lag, and one had 1,031 moves for that reason.
 
 - **With spare capacity, the price is the median,** about a quarter more. Following the fastest then pays: all 8 relays shared one follower.
 - A move to a node that was slow a moment ago starts up to 3 s later. Without the threshold of 12 ms, that failed `TestLeafLeavesSlowRelayAndReturns`.

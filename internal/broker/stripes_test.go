@@ -18,12 +18,12 @@ type stripeFixture struct {
 	*testWorld
 	relay  *broker.Broker
 	client *testClient
-	// parentLatency applies to what members[0] sends. All other latencies are 1 ms.
+	// parentLatency applies to what members[0] sends. All other latencies are 1 ms. The initial one causes stripes and no move.
 	parentLatency time.Duration
 }
 
 func newStripeFixture(t *testing.T, config broker.Config) *stripeFixture {
-	f := &stripeFixture{testWorld: newTestWorld(t), parentLatency: 3 * time.Millisecond}
+	f := &stripeFixture{testWorld: newTestWorld(t), parentLatency: 4800 * time.Microsecond}
 	f.NetworkLatency = func(from, _ string) time.Duration {
 		if from == "follower0" {
 			return f.parentLatency
@@ -96,7 +96,9 @@ func TestParentAnswersTheStripesOfAFailedMember(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newStripeFixture(t, broker.Config{})
 			ids := f.sendBurst(1000)
-			f.RunUntil(time.Second, func() bool { return f.members[1].readKeyCount > 0 })
+			if !f.RunUntil(time.Second, func() bool { return f.members[1].readKeyCount > 0 }) {
+				t.Fatal("follower1 got no stripe")
+			}
 			fail(f)
 			f.Run(time.Second)
 			for _, id := range ids {
@@ -160,7 +162,6 @@ func TestStripedReadsEqualTheTree(t *testing.T) {
 					}
 				}
 			}
-			t.Logf("%+v", f.relay.GetStats())
 			if stats := f.relay.GetStats(); stats.StripedKeys < stats.FetchedKeys/20 {
 				t.Errorf("%d of %d fetched keys were striped, expected at least 5%%", stats.StripedKeys, stats.FetchedKeys)
 			}

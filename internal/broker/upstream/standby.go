@@ -74,6 +74,9 @@ type standbySet struct {
 	hasRecentLoss bool
 	// isParentOverloaded is set once constant lateness has given a sufficient gain. A parent that only stalls at times keeps its children if it recovers.
 	isParentOverloaded bool
+	// chunkLink, which may be nil, is the last result of SelectFetchLink, and has been given chunkKeyCount keys in a row.
+	chunkLink     *Link
+	chunkKeyCount int
 	// probesLeader adds the leader to the next round, for SelectFetchLink only.
 	probesLeader bool
 	// suspectTime is the start of the first of the current consecutive rounds, or zero.

@@ -7,8 +7,12 @@ import (
 	"holloway.example/rootcast/internal/platform/flow"
 )
 
-// leaderMarginFactor keeps the queue on the leader's link, which every commit crosses twice, a fraction of that on the followers'.
-const leaderMarginFactor = 3
+const (
+	// leaderMarginFactor keeps the queue on the leader's link, which every commit crosses twice, a fraction of that on the followers'.
+	leaderMarginFactor = 3
+	// Queued fetches change links only after minChunkKeys, so that their replies fill large packets.
+	minChunkKeys = 128
+)
 
 // fetchLoad describes the narrow fetches on one link for a version that this broker had.
 type fetchLoad struct {
@@ -59,6 +63,10 @@ func (u *Upstream) SelectFetchLink(keyCount int, hasWaited bool) *Link {
 	if parent == nil || u.config.Parents[0].IsRelay || u.config.FilterAnnouncements || parent.quorumAge > MaxQuorumAge {
 		return parent
 	}
+	if l := s.chunkLink; hasWaited && s.chunkKeyCount < minChunkKeys && l != nil && l.load.keyCount > 0 && l.load.latency != 0 {
+		s.chunkKeyCount += keyCount
+		return l
+	}
 	// Under a lasting load, the leader's link is the busiest.
 	mayUseLeader := hasWaited && u.Burst.isActive(u.loop.TurnTime())
 	s.probesLeader = s.probesLeader || mayUseLeader
@@ -69,18 +77,11 @@ func (u *Upstream) SelectFetchLink(keyCount int, hasWaited bool) *Link {
 			continue
 		}
 		// Each further link costs packets, so equally loaded members share nothing.
-		minParentLatency := flow.AddMargin(l.load.latency)
-		switch {
-		case mayUseLeader && s.isLeader(index):
-			minParentLatency *= leaderMarginFactor
-		case !s.isCompared(index):
-			continue
-		case hasWaited:
-			minParentLatency = l.load.latency + l.load.latency/8
-		}
-		if parent.load.latency > minParentLatency {
+		limit := flow.AddMargin(l.load.latency)
+		if s.isCompared(index) && parent.load.latency > limit || mayUseLeader && s.isLeader(index) && parent.load.latency > leaderMarginFactor*limit {
 			best = l
 		}
 	}
+	s.chunkLink, s.chunkKeyCount = best, keyCount
 	return best
 }
