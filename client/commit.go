@@ -153,12 +153,12 @@ func (c *connection) RefreshLogIndex(ctx context.Context) error {
 
 // streamCommit is RoundTrip for the only user of the connection.
 func (c *connection) streamCommit(commit *clientcore.Commit, timeout time.Duration) error {
-	c.socket.writeDeadline = time.Now().Add(timeout)
+	_ = c.socket.SetWriteDeadline(time.Now().Add(timeout)) // fails only on a closed socket
 	if err := wire.WriteCommit(c.socket, streamedRequestID, &commit.Request, &commit.Body); err != nil {
 		// The frame is incomplete, so this attempt cannot be in the log.
 		return kv.Errorf(kv.CodeUnavailable, "endpoint %q did not read the whole commit: %v", c.endpoint.path, err)
 	}
-	c.socket.setReadDeadline(time.Now().Add(timeout + streamedReplyMargin))
+	_ = c.socket.SetReadDeadline(time.Now().Add(timeout + streamedReplyMargin))
 	for {
 		replies, err := c.input.receiveReplies()
 		for _, reply := range replies {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,7 @@ const (
 type connection struct {
 	clientcore.Connection
 	endpoint *endpoint
-	socket   *socket
+	socket   *net.UnixConn
 	// stopClosing cancels the closing of socket at the end of the client's lifetime.
 	stopClosing func() bool
 
@@ -71,10 +72,16 @@ type call struct {
 
 var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
 
-func newConnection(endpoint *endpoint, socket *socket, stopClosing func() bool) (*connection, error) {
+func newConnection(endpoint *endpoint, socket *net.UnixConn, stopClosing func() bool) (*connection, error) {
+	rawSocket, err := socket.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
 	c := &connection{endpoint: endpoint, socket: socket, stopClosing: stopClosing, pending: map[uint64]*call{}}
-	c.input.frames = wire.NewFrameReader(socket)
-	c.interruptReader = func() { socket.setReadDeadline(time.Unix(1, 0)) }
+	c.output.attachSocket(rawSocket)
+	c.input.stream.attachSocket(rawSocket)
+	c.input.frames = wire.NewFrameReader(&c.input.stream)
+	c.interruptReader = func() { _ = socket.SetReadDeadline(time.Unix(1, 0)) } // fails only on a closed socket
 	welcome, err := exchangeHello(socket, c.input.frames, endpoint.user)
 	if err != nil {
 		return nil, err
@@ -225,5 +232,5 @@ func (c *connection) Close(cause error) {
 	}
 	c.mutex.Unlock()
 	c.stopClosing()
-	c.socket.Close()
+	_ = c.socket.Close()
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -233,7 +232,7 @@ func TestIdleConnectionThatBrokerClosedIsNotUsed(t *testing.T) {
 	expectError(t, err, nil)
 	idle := session.client.getPreferredConnection()
 	expectEqual(t, "hasReader of an idle connection", idle.hasReader.Load(), false)
-	expectError(t, syscall.Shutdown(int(idle.socket.descriptor), syscall.SHUT_WR), nil) // the broker closes in response
+	expectError(t, idle.socket.CloseWrite(), nil) // the broker closes in response
 	for session.client.getPreferredConnection() != nil && ctx.Err() == nil {
 		time.Sleep(time.Millisecond)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -150,7 +151,7 @@ func (e *endpoint) startDial(handleResult func(*connection)) *dial {
 }
 
 func (e *endpoint) openConnection(lifetime context.Context) (*connection, error) {
-	socket, err := dialSocket(e.path)
+	socket, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: e.path, Net: "unix"})
 	if err != nil {
 		// An absent socket may belong to a broker that is starting. Another kind of file cannot.
 		if file, statErr := os.Stat(e.path); statErr == nil && file.Mode().Type() != fs.ModeSocket {
@@ -158,11 +159,11 @@ func (e *endpoint) openConnection(lifetime context.Context) (*connection, error)
 		}
 		return nil, e.describeDialError(err)
 	}
-	stopClosing := context.AfterFunc(lifetime, socket.Close)
+	stopClosing := context.AfterFunc(lifetime, func() { _ = socket.Close() })
 	connection, err := newConnection(e, socket, stopClosing)
 	if err != nil {
 		stopClosing()
-		socket.Close()
+		_ = socket.Close()
 		if errors.Is(err, ErrPermissionDenied) && e.wasWelcomed.Load() {
 			return nil, clientcore.RevocationError{Denial: e.describeDialError(err)}
 		}
@@ -187,13 +188,14 @@ func (e *endpoint) describeDialError(err error) error {
 }
 
 // exchangeHello performs the handshake on a new socket.
-func exchangeHello(socket *socket, reader *wire.FrameReader, user uint32) (wire.Welcome, error) {
+func exchangeHello(socket *net.UnixConn, reader *wire.FrameReader, user uint32) (wire.Welcome, error) {
 	var welcome wire.Welcome
 	var codec wire.Codec
-	socket.setReadDeadline(time.Now().Add(handshakeTimeout))
-	defer socket.setReadDeadline(time.Time{})
+	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return welcome, err
+	}
 	// A broker may refuse and close before it reads Hello, so the read reports every failure.
-	socket.writeAvailable(appendRequest(nil, &codec, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion, User: user}))
+	_, _ = socket.Write(appendRequest(nil, &codec, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion, User: user}))
 	frame, err := reader.ReadFrame()
 	if errors.Is(err, wire.ErrFrameLength) {
 		return welcome, kv.Errorf(kv.CodeInvalidArgument, "the server speaks another protocol: expected a broker's --socket, not its --resp-socket")
@@ -208,5 +210,5 @@ func exchangeHello(socket *socket, reader *wire.FrameReader, user uint32) (wire.
 	if err := clientcore.DecodeReply(&codec, messageType, body, &welcome); err != nil {
 		return welcome, err
 	}
-	return welcome, welcome.CheckRevision("the broker", wire.OldestClientRevision)
+	return welcome, cmp.Or(welcome.CheckRevision("the broker", wire.OldestClientRevision), socket.SetDeadline(time.Time{}))
 }

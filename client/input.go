@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"runtime"
+	"syscall"
 	"time"
 
 	"holloway.example/rootcast/internal/client/clientcore"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/rawio"
 )
 
 const (
@@ -29,6 +32,7 @@ var errClosedWhileIdle = errors.New("the broker closed the idle connection")
 // If requests remain unanswered when its call ends, it passes the role to a new goroutine.
 type input struct {
 	frames  *wire.FrameReader
+	stream  rawReader
 	replies []replyFrame // scratch space
 }
 
@@ -42,12 +46,51 @@ type replyFrame struct {
 	call        *call            // nil for a keepalive or an abandoned call
 }
 
+// rawReader is an io.Reader that makes raw system calls. Its state is kept in fields, so that it allocates nothing.
+type rawReader struct {
+	socket    syscall.RawConn
+	readOnce  func(descriptor uintptr) (isDone bool)
+	pollOnce  func(descriptor uintptr)
+	buffer    []byte
+	byteCount int
+	errno     syscall.Errno
+	pollSpace [1]byte
+}
+
+func (r *rawReader) attachSocket(socket syscall.RawConn) {
+	r.socket = socket
+	r.pollOnce = func(descriptor uintptr) { r.byteCount, r.errno = rawio.Receive(descriptor, r.buffer) }
+	r.readOnce = func(descriptor uintptr) bool {
+		r.pollOnce(descriptor)
+		return r.errno != syscall.EAGAIN
+	}
+}
+
+func (r *rawReader) Read(buffer []byte) (int, error) {
+	r.buffer = buffer
+	switch err := r.socket.Read(r.readOnce); {
+	case err != nil:
+		return 0, err
+	case r.errno != 0:
+		return 0, os.NewSyscallError("read", r.errno)
+	case r.byteCount == 0:
+		return 0, io.EOF
+	}
+	return r.byteCount, nil
+}
+
+// isSilent reports whether the socket is open and has no input. It does not block, and may consume a byte.
+func (r *rawReader) isSilent() bool {
+	r.buffer = r.pollSpace[:]
+	return r.socket.Control(r.pollOnce) == nil && r.errno == syscall.EAGAIN
+}
+
 // checkOpen reports whether the connection is open. Without a reader it asks the kernel:
 // no reply is due then, so any input is the end of the stream or the error that precedes it.
 func (c *connection) checkOpen() bool {
 	if !c.hasReader.Load() {
 		c.mutex.Lock()
-		hasEnded := !c.hasReader.Load() && !c.isClosed.Load() && !c.socket.isSilent()
+		hasEnded := !c.hasReader.Load() && !c.isClosed.Load() && !c.input.stream.isSilent()
 		if hasEnded {
 			c.isClosed.Store(true) // before another caller can use the rest of the stream
 		}
@@ -103,8 +146,7 @@ func (c *connection) readReplies() (mayBeIdle bool) {
 		mayBeIdle = c.completeCalls(replies)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		c.socket.setReadDeadline(time.Time{})
-		err = nil
+		err = c.socket.SetReadDeadline(time.Time{})
 	}
 	if err != nil {
 		c.Close(err)

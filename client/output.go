@@ -3,6 +3,9 @@ package client
 import (
 	"runtime"
 	"slices"
+	"syscall"
+
+	"holloway.example/rootcast/internal/platform/rawio"
 )
 
 const (
@@ -32,6 +35,17 @@ type output struct {
 	// Owned by the writer.
 	batch        []byte
 	writtenBytes int // of batch
+	rawSocket    syscall.RawConn
+	writeOnce    func(descriptor uintptr) bool // allocated once
+}
+
+func (o *output) attachSocket(socket syscall.RawConn) {
+	o.rawSocket = socket
+	o.writeOnce = func(descriptor uintptr) bool {
+		// Any error leaves the batch incomplete, and the blocking write then handles it.
+		o.writtenBytes, _ = rawio.Send(descriptor, o.batch)
+		return true
+	}
 }
 
 // takeBatch moves the queue to batch, or gives up the writer role and returns
@@ -79,10 +93,8 @@ func (c *connection) writeAndUnlock() {
 	output := &c.output
 	for writeCount := 0; output.takeBatch(); writeCount++ {
 		c.mutex.Unlock()
-		if writeCount < maxCallerWrites {
-			output.writtenBytes = c.socket.writeAvailable(output.batch)
-		}
-		if output.writtenBytes < len(output.batch) {
+		if writeCount == maxCallerWrites || output.rawSocket.Write(output.writeOnce) != nil ||
+			output.writtenBytes < len(output.batch) {
 			go c.drainOutput()
 			return
 		}

@@ -95,8 +95,7 @@ func (p *Pipeline) dialLink(l *link) {
 		connection, err := l.endpoint.openConnection(ctx)
 		var descriptor int
 		if err == nil {
-			descriptor, err = connection.socket.duplicateDescriptor()
-			connection.Close(ErrClosed)
+			descriptor, err = connection.detachDescriptor()
 		}
 		return func() {
 			l.isDialing = false
@@ -105,6 +104,15 @@ func (p *Pipeline) dialLink(l *link) {
 			}
 		}
 	})
+}
+
+// detachDescriptor closes an unused connection, and returns a non-blocking duplicate of its descriptor.
+func (c *connection) detachDescriptor() (duplicate int, err error) {
+	defer c.Close(ErrClosed)
+	controlErr := c.output.rawSocket.Control(func(descriptor uintptr) {
+		duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	return duplicate, errors.Join(err, controlErr)
 }
 
 // updateLogIndex reports whether the link has a recent log index, or could take one from the client's own connection.

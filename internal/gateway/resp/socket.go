@@ -54,7 +54,7 @@ type socket struct {
 
 // detachSocket takes the descriptor of accepted from the runtime's poller, which would wake for every read of the client.
 func detachSocket(accepted *net.UnixConn, notifier *transport.Notifier) (*socket, error) {
-	descriptor, err := rawio.DuplicateDescriptor(accepted)
+	descriptor, err := transport.DuplicateDescriptor(accepted)
 	if err != nil {
 		return nil, err
 	}

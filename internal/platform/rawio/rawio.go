@@ -3,23 +3,9 @@
 package rawio
 
 import (
-	"errors"
-	"os"
 	"syscall"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
-
-// DuplicateDescriptor returns a descriptor of stream that Go's network poller does not watch.
-func DuplicateDescriptor(stream syscall.Conn) (duplicate int, err error) {
-	raw, err := stream.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	controlErr := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
-	return duplicate, errors.Join(controlErr, os.NewSyscallError("fcntl", err))
-}
 
 // Read makes one read call. buffer must not be empty. The byte count is 0 after an error.
 func Read(descriptor uintptr, buffer []byte) (int, syscall.Errno) {

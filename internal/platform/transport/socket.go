@@ -51,11 +51,20 @@ type socket struct {
 
 // newSocket returns a socket for stream, which the caller closes in any case.
 func newSocket(stream streamConn) (*socket, error) {
-	descriptor, err := rawio.DuplicateDescriptor(stream)
+	descriptor, err := DuplicateDescriptor(stream)
 	if err != nil {
 		return nil, fmt.Errorf("duplicate the socket's descriptor: %w", err)
 	}
 	return &socket{descriptor: descriptor, isReadable: true, mayHaveInput: true}, nil
+}
+
+// DuplicateDescriptor returns a descriptor of stream that Go's network poller does not watch.
+func DuplicateDescriptor(stream streamConn) (duplicate int, err error) {
+	err = controlStream(stream, func(descriptor int) (err error) {
+		duplicate, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+		return err
+	})
+	return duplicate, err
 }
 
 func (s *socket) close() { _ = unix.Close(s.descriptor) }
