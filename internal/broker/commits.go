@@ -141,11 +141,13 @@ func (t *commitTable) PaceCommit(r *server.Request, message *wire.Commit, forwar
 	}
 	if r.IsFromClient() {
 		message.Timeout += minCommitTimeout
+		// A retry that takes over an open call sends nothing.
+		isFull = isFull && t.findOpenCall(message, hashBody(message)) == nil
 	}
 	switch {
 	case r.IsHedge() && (isFull || t.hedgeGate.IsLate(t.loop.TurnTime())):
 		r.Fail(errUselessHedge)
-	case cost.unitCount > 0 && isFull && (cost.mergedBytes > 0 || t.findOpenCall(message, hashBody(message)) == nil):
+	case cost.unitCount > 0 && isFull:
 		message.Body = bytes.Clone(message.Body) // It aliases the connection's read buffer.
 		r.ChargeCommitBody()
 		t.pacedCount++
@@ -154,9 +156,8 @@ func (t *commitTable) PaceCommit(r *server.Request, message *wire.Commit, forwar
 			return
 		}
 		user, key := wire.ScanCommit(message.Body)
-		pushTime := t.loop.TurnTime()
-		resume := r.PostponeWithTimeout(computeMaxQueueTime(message.Timeout), func() {
-			t.window.Overload.QueueTime = t.loop.TurnTime() - pushTime
+		resume := r.PostponeWithTimeout(computeMaxQueueTime(message.Timeout), func(queueTime time.Duration) {
+			t.window.Overload.QueueTime = queueTime
 			t.forwardUnlessRefused(r, message, forward)
 		})
 		t.window.Queue.Push(cmp.Or(r.GetRestrictedUser(), user), key, cost.unitCount, resume)
@@ -286,7 +287,7 @@ func hashBody(message *wire.Commit) xxh3.Uint128 {
 	return bodyHash
 }
 
-// findOpenCall returns the call that message would take over, or nil. Such a retry sends nothing, so it waits for no window.
+// findOpenCall returns the call that message would take over, or nil.
 func (t *commitTable) findOpenCall(message *wire.Commit, bodyHash xxh3.Uint128) *forwardedCommit {
 	if open := t.commits[bodyHash]; open != nil && open.link == t.selectCommitLink(len(message.Body)) {
 		return open

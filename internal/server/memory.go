@@ -181,14 +181,18 @@ func (r *Request) Postpone(resume func()) func() {
 	}
 }
 
-// PostponeWithTimeout is Postpone, but r expires if it has waited for timeout.
-func (r *Request) PostponeWithTimeout(timeout time.Duration, resume func()) func() {
-	deadline := r.deadline
-	r.setDeadline(min(deadline, r.table.loop.TurnTime()+timeout))
-	return r.Postpone(func() {
-		r.setDeadline(deadline)
-		resume()
-	})
+// PostponeWithTimeout is Postpone, but r expires if it has waited for timeout. resume gets the time that it has waited.
+func (r *Request) PostponeWithTimeout(timeout time.Duration, resume func(queueTime time.Duration)) func() {
+	deadline, startTime := r.deadline, r.table.loop.TurnTime()
+	r.setDeadline(min(deadline, startTime+timeout))
+	r.enterStage(stageQueue)
+	r.retain()
+	return func() {
+		if r.Release(); !r.isFinished {
+			r.setDeadline(deadline)
+			resume(r.table.loop.TurnTime() - startTime)
+		}
+	}
 }
 
 func (r *Request) setDeadline(deadline time.Duration) {
