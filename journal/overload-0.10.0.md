@@ -94,7 +94,7 @@ No member crashed. In the first load, two listings whose pin was made through an
 | Problem | Verdict |
 |---|---|
 | `local` at 120,000 commits a second fails calls | **The generator.** On 18 cores it completed 24,000 and 29,000 a second. 86 and 89% of the failures were never sent, and the largest other groups started too late. It runs 1,024 blocking calls of a stream at once, but with 16,384 it still reached only 50,000. With `--connections 2` the same load ran at 120,150 without a failure, at a handoff p99 of 124 ms |
-| Overload collapses the commit rate | **Not seen** at up to 2.6 times the capacity on one machine. A rise of the latency does collapse it: see 2. Overload by reads was not tried |
+| Overload collapses the commit rate | **Not seen** at up to 2.6 times the capacity on one machine. A rise of the latency does collapse it: see 2. With all members on one core and 3M Zipf reads a second offered, 0.7 to 1.0M completed for 12 s beside all 5,000 commits. That run was cut off while it drained, before its final check |
 | 62,500 ranks on a broker fail as `overloaded` | **Gone.** 1M ranks on 16 brokers started with `put` in 9.9 s without a failure. Other jobs' handoff p99 was 57 ms |
 | Handoffs beside a listing take 200 ms, against 11 with 0.8.0 | **Not the listing,** during which the p99 was 9 to 14 ms, and 23 to 32 with 0.8.0. It is the first second of the puts before it, in which a relay takes in over 120,000 commits: 200 to 570 ms, against 113 to 184 with 0.8.0 |
 | A mass expiry delays later deadlines by 15 s | **Holds,** as documented. Behind 1M leases, a TTL of 1 s took 15.1 s. Other commits' p99 was 17 ms |
