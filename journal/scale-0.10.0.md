@@ -9,7 +9,7 @@ One machine cannot answer these: it has neither the members' links nor the 600 c
    The same cluster shows whether 50M keys fit a member's disk, and tries every script before a large cluster depends on it. It raised a question about plain TCP, which five machines answered.
 2. **Why do calls fail at the target, and what does the leader's death cost there?** The failures of 0.9.0 needed 12,100 brokers and a connection for each session.
    Their machines were 60% busy, so this run spreads the same processes over more of them.
-3. **Do larger segments, more connections or fewer relays lift the limit that the second run found?** It was in the members, so two clusters of small machines suffice. This question came after that run.
+3. **Do larger segments, more connections or fewer relays lift the limit that the second run found?** It was in the members, so clusters of small machines suffice. This question came after that run.
 4. **What are the release's figures,** beside 0.9.0 on the same machines?
 
 All machines are virtual and on shared hosts. Members have 8 vCPUs and 32 GiB, and their network is a tunnel that runs on those CPUs. Each machine's leaves are under its own relay.
@@ -89,3 +89,18 @@ Machines of 2 vCPUs with a relay and two leaves each, and 2M keys. Each run at t
 - Fences on the first cluster took 5.2 and 6.8 s with the first row's nodes, 5.7 and 7.8 s with the fifth row's, and 5.9 s twice with entries of at most 256 KiB. The second of the middle pair had a handover.
 - On the second cluster the leader was killed at three quarters of the target, and no call failed: 75 / 1,286 and 40 / 203 with the newer nodes, and 46 / 257 with 0.9.0.
   In the worst of these, a later handover chose a follower with 17 to 44% steal time over two with 1%. Those two had nearly all relays, so they probably answered no sooner.
+
+### Starts, and three members again
+
+120 machines for 5 minutes: 26 core-hours. There were 110 relays with two leaves each. *New* is "upstream: stripe only from a clearly slower parent, in chunks", with stripes. Each row has two starts, in this order.
+
+| Nodes, members | Released, s | 90% have read, s | Other jobs | `hops` |
+|---|---|---|---|---|
+| 0.9.0, 5 | 4.8, 3.6 | 8.1, 6.8 | 45 / 248 | 17 / 133 |
+| New, 5, with a handover | 4.2, 4.2 | 6.9, 6.9 | 50 / 532 | 18 / 201 |
+| New, 3, with a handover | 4.1, 3.7 | 9.5, 10.5 | 103 / 705 | 19 / 329 |
+| 0.9.0, 5 | 5.0, 5.7 | 8.3, 8.5 | 52 / 151 | 18 / 97 |
+| New, 5 | 4.2, 5.0 | 6.9, 7.8 | 52 / 195 | 19 / 159 |
+
+- **With four connections to each follower, half of the copies save about a tenth of the fence.** The leader then made 300,000 versions a second, and was still 35% idle.
+- The four followers sent 350 to 535 MB/s each in the reads, although they had 7 to 46 children. The leader served reads only in their first second or two.
