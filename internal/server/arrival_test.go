@@ -1,7 +1,9 @@
 package server
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,10 +129,20 @@ type burstHost struct {
 	*barrierHost
 	commitCallbacks []func(*wire.CommitReply, error)
 	callerCount     int
+	keys            []string // of all parts
 }
 
-func (h *burstHost) Commit(_ *wire.Commit, done func(*wire.CommitReply, error)) func() {
+func newBurstHost() *burstHost {
+	h := &burstHost{barrierHost: newBarrierHost(func() time.Duration { return 1 })}
+	h.server = New(h, h, Options{})
+	h.server.SetStore(1, Snapshot{}, 1)
+	h.client = h.connectPeer(event.Peer{Role: event.RoleLocal})
+	return h
+}
+
+func (h *burstHost) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) func() {
 	h.commitCallbacks = append(h.commitCallbacks, done)
+	wire.ScanMergedCommit(message.Body, func(key string) { h.keys = append(h.keys, strings.Clone(key)) })
 	return nil
 }
 
@@ -146,10 +158,7 @@ func (h *burstHost) answerCommit(index int) {
 
 func TestEndOfABurstWaitsForNoEarlierCommitAndNoTimer(t *testing.T) {
 	const size = 200
-	h, body := &burstHost{barrierHost: newBarrierHost(func() time.Duration { return 1 })}, newPartBody()
-	h.server = New(h, h, Options{})
-	h.server.SetStore(1, Snapshot{}, 1)
-	h.client = h.connectPeer(event.Peer{Role: event.RoleLocal})
+	h, body := newBurstHost(), newPartBody()
 	h.runRound(size, func(rank uint32) {
 		h.sendRequest(rank, &wire.Fence{Commit: wire.Commit{Timeout: time.Second, Body: body}, Name: "b", Rank: rank, Size: size, Ticket: 1})
 	})
@@ -162,5 +171,27 @@ func TestEndOfABurstWaitsForNoEarlierCommitAndNoTimer(t *testing.T) {
 	}
 	if h.answerCommit(2); h.callerCount != size {
 		t.Errorf("%d callers were sent by the last reply, expected %d", h.callerCount, size)
+	}
+}
+
+func TestInterleavedBarriersSendEachOpenPartOnce(t *testing.T) {
+	const size = 1000
+	h := newBurstHost()
+	var expected []string
+	h.runRound(size, func(rank uint32) {
+		put := kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprintf("%04d", rank), Value: make([]byte, rank)}
+		body := h.codec.Append(nil, &wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{put}}})
+		h.sendRequest(rank, &wire.Fence{Commit: wire.Commit{Timeout: time.Second, Body: body}, Name: fmt.Sprint(rank % 3), Rank: rank, Size: size, Ticket: 1})
+		if rank%7 == 0 {
+			h.sendRequest(rank, &wire.Withdraw{})
+		} else {
+			expected = append(expected, put.Key)
+		}
+	})
+	for index := 0; index < len(h.commitCallbacks); index++ { //nolint:intrange // a reply sends the next commit
+		h.answerCommit(index)
+	}
+	if slices.Sort(h.keys); !slices.Equal(h.keys, expected) {
+		t.Errorf("the backend got the keys %q, expected %q", h.keys, expected)
 	}
 }

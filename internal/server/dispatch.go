@@ -172,8 +172,9 @@ func startRequest[M any, P interface {
 		return nil
 	}
 	message := P(new(M))
-	// The backend has copied a commit by the time that serve returns.
-	if len(body) <= event.MaxCopiedFrameBytes && (message.Type() != wire.TypeCommit || c.account != nil || c.evidence != nil) {
+	// The body of a commit or a fence was copied by the time that serve returns.
+	isCopied := message.Type() == wire.TypeCommit || message.Type() == wire.TypeFence
+	if len(body) <= event.MaxCopiedFrameBytes && (!isCopied || c.account != nil || c.evidence != nil) {
 		body = bytes.Clone(body)
 	}
 	if err := s.codec.Parse(body, message); err != nil {

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -15,7 +16,6 @@ const maxMergedPartBytes = wire.MaxSmallCommitBytes - kv.MaxKeyBytes - 128
 // fence is a wire.Fence whose body is a part of a merged commit.
 type fence struct {
 	request    *Request
-	body       []byte
 	rank, size uint32
 	ticket     uint64
 	// sinceVersion is wire.Fence.SinceVersion.
@@ -33,8 +33,9 @@ type fenceKey struct {
 type fenceGroup struct {
 	key    fenceKey
 	unsent []fence
-	// unsentBytes bounds the encoding of their bodies.
-	unsentBytes, openCount int
+	// unsentBodies has their bodies in the form of wire.NewMergedTxn.
+	unsentBodies []byte
+	openCount    int
 	// isScheduled is set while the group is in fenceTable.scheduled.
 	isScheduled bool
 	// hasFilledCommit is set from a full merged commit until the group has no part left.
@@ -50,13 +51,14 @@ type fenceTable struct {
 	// mergerID is wire.Welcome.MergerID.
 	mergerID, lastSequence uint64
 	// origin has the requests of the merged commits, so that they are paced and timed like those of a client.
-	origin      *connection
-	groups      map[fenceKey]*fenceGroup
-	scheduled   []*fenceGroup
-	throttle    throttle
-	receipts    receiptBatch
-	codec       wire.Codec
-	joinedParts []byte // scratch space
+	origin    *connection
+	groups    map[fenceKey]*fenceGroup
+	scheduled []*fenceGroup
+	throttle  throttle
+	receipts  receiptBatch
+	codec     wire.Codec
+	// mergedBody is scratch space, and spareBodies is the next group's empty unsentBodies.
+	mergedBody, spareBodies []byte
 }
 
 func newFenceTable(requests *requestTable, commits *committer, arrivalSets *arrivalSetTable) *fenceTable {
@@ -82,7 +84,7 @@ func (t *fenceTable) reset() {
 		for _, unsent := range group.unsent {
 			unsent.release()
 		}
-		group.unsent, group.unsentBytes = nil, 0
+		group.unsent, group.unsentBodies = nil, nil
 	}
 	t.receipts.byName, t.receipts.byteCount = nil, 0
 	for len(t.origin.requests) > 0 {
@@ -140,19 +142,24 @@ func (t *fenceTable) addPart(r *Request, message *wire.Fence) *fenceGroup {
 		group = &fenceGroup{key: key}
 		t.groups[key] = group
 	}
-	partBytes := binary.MaxVarintLen16 + len(body)
-	if group.unsentBytes+partBytes > maxMergedPartBytes {
+	if len(group.unsentBodies)+binary.MaxVarintLen16+len(body) > maxMergedPartBytes {
+		partCount := len(group.unsent)
 		group.hasFilledCommit = true
 		t.sendParts(group)
-		t.groups[key] = group // A failure may have removed it.
+		group.unsent = slices.Grow(group.unsent, partCount) // The next commit of a burst is probably as large.
+		t.groups[key] = group                               // A failure may have removed it.
 	}
 	added := fence{
-		request: r, body: body, rank: message.Rank, size: message.Size, ticket: message.Ticket, sinceVersion: message.SinceVersion,
+		request: r, rank: message.Rank, size: message.Size, ticket: message.Ticket, sinceVersion: message.SinceVersion,
 		arrivalDeadline: r.deadline - message.GetTimeout()*3/5,
 	}
 	r.retain()
 	r.enterStage(stageQueue)
-	group.unsent, group.unsentBytes = append(group.unsent, added), group.unsentBytes+partBytes
+	if group.unsentBodies == nil {
+		group.unsentBodies, t.spareBodies = t.spareBodies, nil
+	}
+	group.unsent = append(group.unsent, added)
+	group.unsentBodies = append(binary.AppendUvarint(group.unsentBodies, uint64(len(body))), body...)
 	if group.openCount == 0 {
 		t.scheduleGroup(group)
 	}
@@ -168,8 +175,8 @@ func (t *fenceTable) scheduleGroup(group *fenceGroup) {
 
 // sendParts starts the group's next merged commit, or removes the group if it has none.
 func (t *fenceTable) sendParts(group *fenceGroup) {
-	parts := dropFinishedFences(group.unsent)
-	group.unsent, group.unsentBytes = nil, 0
+	parts, bodies := dropFinishedFences(group.unsent, group.unsentBodies)
+	group.unsent, group.unsentBodies = nil, nil
 	if len(parts) == 0 {
 		if group.openCount == 0 {
 			delete(t.groups, group.key)
@@ -179,7 +186,7 @@ func (t *fenceTable) sendParts(group *fenceGroup) {
 	t.lastSequence++
 	group.openCount++
 	merged := &mergedCommit{table: t, key: group.key, id: wire.NewGroupID(wire.ComputeMergeGroup(t.mergerID, group.key.name), t.lastSequence), parts: parts}
-	merged.submit(func(reply wire.Message) {
+	merged.submit(bodies, func(reply wire.Message) {
 		group.openCount--
 		t.scheduleGroup(group)
 		arrivals := t.finishParts(group.key.name, merged.parts, reply)
@@ -189,6 +196,7 @@ func (t *fenceTable) sendParts(group *fenceGroup) {
 			arrivals.skipCallDelay()
 		}
 	})
+	t.spareBodies = bodies[:0]
 }
 
 // finishParts takes the wire.CommitReply or wire.Error of the merged commit of sent. It returns the arrival set of the last rank that arrived, or nil.

@@ -24,34 +24,41 @@ func (f fence) release() {
 	f.request.Release()
 }
 
-// dropFinishedFences releases those of parts whose requests have finished, and returns the others.
-func dropFinishedFences(parts []fence) []fence {
-	return slices.DeleteFunc(parts, func(part fence) bool {
-		if !isFenceOpen(part) {
+// dropFinishedFences releases those of parts whose requests have finished, and returns the others with their bodies. It overwrites both arguments.
+func dropFinishedFences(parts []fence, bodies []byte) ([]fence, []byte) {
+	if !slices.ContainsFunc(parts, func(part fence) bool { return !isFenceOpen(part) }) {
+		return parts, bodies
+	}
+	openParts, openBodies := parts[:0], bodies[:0]
+	for _, part := range parts {
+		size, sizeBytes := binary.Uvarint(bodies)
+		encoded := bodies[:sizeBytes+int(size)]
+		if bodies = bodies[len(encoded):]; isFenceOpen(part) {
+			openParts, openBodies = append(openParts, part), append(openBodies, encoded...)
+		} else {
 			part.release()
 		}
-		return !isFenceOpen(part)
-	})
-}
-
-func (m *mergedCommit) encodeBody() []byte {
-	t := m.table
-	t.joinedParts = t.joinedParts[:0]
-	for _, part := range m.parts {
-		t.joinedParts = append(binary.AppendUvarint(t.joinedParts, uint64(len(part.body))), part.body...)
 	}
-	body := wire.CommitBody{ID: m.id, RecentIndex: t.requests.head.logIndex, Txn: wire.NewMergedTxn(m.key.name, t.joinedParts), User: m.key.user}
-	body.ID.MarkJobSize(len(t.joinedParts) / len(m.parts) * int(m.parts[0].size))
-	return t.codec.Append(make([]byte, 0, len(t.joinedParts)+len(m.key.name)+64), &body)
+	clear(parts[len(openParts):])
+	return openParts, openBodies
 }
 
-// submit passes the wire.CommitReply or the wire.Error to done, possibly before it returns. parts is not empty.
-func (m *mergedCommit) submit(done func(wire.Message)) {
+// appendBody appends the encoded commit. bodies are those of m.parts.
+func (m *mergedCommit) appendBody(buffer, bodies []byte) []byte {
+	body := wire.CommitBody{ID: m.id, RecentIndex: m.table.requests.head.logIndex, Txn: wire.NewMergedTxn(m.key.name, bodies), User: m.key.user}
+	body.ID.MarkJobSize(len(bodies) / len(m.parts) * int(m.parts[0].size))
+	return m.table.codec.Append(buffer, &body)
+}
+
+// submit passes the wire.CommitReply or the wire.Error to done, possibly before it returns. parts is not empty, and bodies are theirs.
+func (m *mergedCommit) submit(bodies []byte, done func(wire.Message)) {
 	t, withdraw := m.table, m.withdrawIfAbandoned
 	for _, part := range m.parts {
 		part.request.withdraw = withdraw
 	}
-	message := &wire.Commit{Timeout: wire.MaxFenceTimeout, Body: m.encodeBody()}
+	// A queue copies the body, as it does that of a child's commit.
+	t.mergedBody = m.appendBody(t.mergedBody[:0], bodies)
+	message := &wire.Commit{Timeout: wire.MaxFenceTimeout, Body: t.mergedBody}
 	m.request = t.requests.add(t.origin, m.id.Sequence, message, 0) // The parts are charged for the body.
 	m.request.receiveReply = done
 	if t.commits.broker == nil {
@@ -64,13 +71,13 @@ func (m *mergedCommit) submit(done func(wire.Message)) {
 
 // forward follows the wait for the broker's window.
 func (m *mergedCommit) forward(r *Request, message *wire.Commit) {
-	partCount := len(m.parts)
-	if m.parts = dropFinishedFences(m.parts); len(m.parts) == 0 {
+	partCount, bodies := len(m.parts), wire.PeekParts(message.Body)
+	if m.parts, bodies = dropFinishedFences(m.parts, bodies); len(m.parts) == 0 {
 		r.Fail(ErrWithdrawn)
 		return
 	}
 	if len(m.parts) < partCount {
-		message.Body = m.encodeBody()
+		message.Body = m.appendBody(nil, bodies)
 	}
 	m.markSent()
 	m.table.commits.forward(r, message)

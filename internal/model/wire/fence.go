@@ -98,6 +98,12 @@ func IsMergedBody(body []byte) bool {
 	return conditionCount == 0 && operationCount == 1 && kind == uint64(operationMerged)
 }
 
+// PeekParts returns the argument parts of NewMergedTxn, given an encoded merged commit. The result aliases body.
+func PeekParts(body []byte) (parts []byte) {
+	VisitValues(body, func(value []byte) { parts = value })
+	return parts
+}
+
 // ScanMergedCommit returns the User and the barrier's name of an encoded merged commit, and passes the first key of each part to visitKey.
 // The name and the keys alias body. They are arbitrary if it is malformed.
 func ScanMergedCommit(body []byte, visitKey func(key string)) (user uint32, name string) {
