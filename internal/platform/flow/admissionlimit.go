@@ -7,11 +7,11 @@ import (
 
 const (
 	// burstQueueTime is the work that merged commits may queue at the members. Every handoff waits for about that long.
-	burstQueueTime = 10 * time.Millisecond
+	burstQueueTime = 5 * time.Millisecond
 	// A very large job must end well within a fence's timeout. So the queue grows by a queueGrowthDivisor-th of a burst's duration, up to
 	// lastingQueueTime, which gives the last tenth of a real link. Jitter leaves the members idle, so it doubles that growth, up to jitterQueueTime.
 	queueGrowthDivisor                = 200
-	lastingQueueTime, jitterQueueTime = 3 * burstQueueTime / 2, 3 * burstQueueTime
+	lastingQueueTime, jitterQueueTime = 4 * burstQueueTime, 7 * burstQueueTime
 	// recentRoundCount round trips outlast most periods in which a host is slow.
 	recentRoundCount = 8
 	// The limit doubles in each round trip, however long that is, until the rate has not grown in maxFlatRoundCount of them.
