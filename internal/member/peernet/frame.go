@@ -58,6 +58,8 @@ const (
 	FrameRateQuery       // no fields
 	FrameRateReply       // rateReply
 	FramePackedAppend    // raftMessage with a MsgApp, whose one entry has the data of statemachine.Packer
+	// FrameStripeMarker is sent from wire.RevisionIntegrity on. Its one byte is the Channel of a stripe, whose next append it stands for.
+	FrameStripeMarker
 )
 
 // NewFrameError returns the error for a frame that its connection must not carry.
@@ -68,10 +70,11 @@ type Channel uint8
 
 // The values are part of the wire format.
 const (
-	ChannelControl  Channel = iota // heartbeats, votes, acknowledgments, status
-	ChannelBulk                    // log entries and forwarded batches
-	ChannelTransfer                // one checkpoint
-	channelCount
+	ChannelControl     Channel = iota // heartbeats, votes, acknowledgments, status
+	ChannelBulk                       // log entries and forwarded batches
+	ChannelTransfer                   // one checkpoint
+	channelFirstStripe                // packed appends of ChannelBulk, from wire.RevisionIntegrity on
+	channelCount       = channelFirstStripe + stripeCount
 )
 
 // Identity is what a member claims on its connections. Raft traffic is accepted

@@ -54,18 +54,30 @@ type Inbound struct {
 	receiveTick, progressTick int
 	// Revision is the highest wire.Revision of both ends, or 0 until the peer has declared its own.
 	Revision uint32
+	queue    frameQueue
 }
 
 // HandleFrame implements event.Handler.
 func (p *Inbound) HandleFrame(frame []byte) {
 	if p.network.Phase != base.PhaseRunning && p.network.Phase != base.PhaseHandingOver {
 		p.HandleClose(nil)
-	} else if err := p.dispatch(FrameType(frame[0]), frame[1:]); err != nil {
-		p.logClose(FrameType(frame[0]), err)
-		p.HandleClose(err)
+	} else if err := p.receiveFrame(frame); err != nil {
+		p.closeWithError(FrameType(frame[0]), err)
 	} else {
 		p.reportProgress()
 	}
+}
+
+func (p *Inbound) receiveFrame(frame []byte) error {
+	if p.needsOrdering(FrameType(frame[0])) {
+		return p.orderFrame(frame)
+	}
+	return p.dispatch(FrameType(frame[0]), frame[1:])
+}
+
+func (p *Inbound) closeWithError(kind FrameType, err error) {
+	p.logClose(kind, err)
+	p.HandleClose(err)
 }
 
 // HandleClose implements event.Handler.
@@ -75,7 +87,9 @@ func (p *Inbound) HandleClose(error) {
 		return
 	}
 	p.Peer.Inbound[p.Hello.Channel] = nil
-	if p.network.Consensus != nil {
+	if p.Hello.Channel.isStripe() {
+		p.Peer.deliverOrderedFrames() // It closes a bulk connection that waits for p.
+	} else if p.network.Consensus != nil {
 		p.network.Consensus.HandleInboundLoss(p)
 	}
 }

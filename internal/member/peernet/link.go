@@ -97,6 +97,9 @@ func (l *Link) Close() {
 		l.Conn.Close()
 		l.Conn, l.idleTicks, l.pacer = nil, 0, flow.Pacer{}
 	}
+	if l.channel == ChannelBulk {
+		l.Peer.closeStripes()
+	}
 }
 
 // Tick redials, pings, or detects a ping timeout.
@@ -158,9 +161,16 @@ func (l *Link) HandleClose(err error) {
 
 // SendRaft sends message on a connected link. It shares a large entry, which Raft puts in a message of its own.
 func (l *Link) SendRaft(kind FrameType, message *raftpb.Message, sender Freshness) {
-	if entries := message.GetEntries(); len(entries) == 1 && len(entries[0].GetData()) > base.MaxCopiedBatchBytes {
-		l.SendShared(l.network.Codec.encodeAppendHead(kind, message, sender), entries[0].GetData())
-	} else {
+	var data []byte
+	if entries := message.GetEntries(); len(entries) == 1 {
+		data = entries[0].GetData()
+	}
+	switch {
+	case kind == FramePackedAppend && l.channel == ChannelBulk && len(data) >= minStripedBytes:
+		l.Peer.sendStriped(l.network.Codec.encodeAppendHead(kind, message, sender), data)
+	case len(data) > base.MaxCopiedBatchBytes:
+		l.SendShared(l.network.Codec.encodeAppendHead(kind, message, sender), data)
+	default:
 		l.Send(l.network.Codec.EncodeRaft(kind, message, sender))
 	}
 }

@@ -72,6 +72,7 @@ type Peer struct {
 	base.Peer
 	RaftID        uint64
 	Control, Bulk Link
+	stripes       stripeSet
 	// Inbound holds the newest accepted connection of each channel, or nil.
 	Inbound [channelCount]*Inbound
 	// inboundExpiryTick is the tick from which the peer no longer counts as dialing this process.
@@ -87,7 +88,7 @@ type Peer struct {
 
 // HandlePartialFrame implements event.PartialFrameHandler.
 func (p *Inbound) HandlePartialFrame(_, _ int) {
-	if p.Peer != nil && p.Hello.Channel == ChannelBulk {
+	if p.Peer != nil && (p.Hello.Channel == ChannelBulk || p.Hello.Channel.isStripe()) {
 		p.Peer.PartialFrameTick = p.network.TickCount
 	}
 	p.reportProgress()
@@ -167,6 +168,7 @@ func (n *Network) newPeer(raftID uint64) *Peer {
 		// The bulk link most likely has the same fault.
 		peer.Bulk.HandleClose(err)
 	})
+	n.createStripes(peer)
 	return peer
 }
 
@@ -195,6 +197,7 @@ func (n *Network) Tick() {
 	for _, peer := range n.Peers {
 		peer.Control.Tick()
 		peer.Bulk.Tick()
+		peer.tickStripes()
 	}
 	n.Codec.releaseLargeBuffer()
 }

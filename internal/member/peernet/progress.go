@@ -26,7 +26,7 @@ func (p *Inbound) reportProgress() {
 
 // HandleProgress receives a FrameProgress.
 func (p *Inbound) HandleProgress(message *Progress) {
-	if message.Channel == ChannelBulk || message.Channel == ChannelTransfer {
+	if message.Channel != ChannelControl && message.Channel < channelCount {
 		p.Peer.progressExpiryTicks[message.Channel] = p.network.TickCount + silenceTicks
 	}
 }

@@ -22,7 +22,8 @@ func (progressConsensus) HandleFrame(inbound *Inbound, kind FrameType, body []by
 
 type discardingConn struct{ event.Conn }
 
-func (discardingConn) Send([]byte) {}
+func (discardingConn) Send([]byte)              {}
+func (discardingConn) SendParts(_, _, _ []byte) {}
 
 func TestBusyLinkThatLosesOnlyPongsTimesOut(t *testing.T) {
 	world := simulated.NewWorld(1)

@@ -94,7 +94,7 @@ func (m *messageSender) admitAppend(peer *peernet.Peer, message *raftpb.Message)
 		return true
 	}
 	// In tracker.StateProbe, Raft repeats an append after every heartbeat, however large it is.
-	queuedBytes, last := peer.Bulk.Conn.QueuedBytes(), &m.peers.Get(peer).lastAppend
+	queuedBytes, last := peer.MeasureBulkQueue(), &m.peers.Get(peer).lastAppend
 	if queuedBytes > 0 && last.term == message.GetTerm() && last.index == message.GetIndex() {
 		return false
 	}

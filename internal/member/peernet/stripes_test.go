@@ -1,0 +1,145 @@
+package peernet
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event/simulated"
+)
+
+// stripeFixture sends numbered appends from "a" to "b", over connections whose frames have random delays.
+type stripeFixture struct {
+	Consensus
+	t                *testing.T
+	world            *simulated.World
+	dialer, acceptor *Network
+	sentCount        uint64
+	receivedIndexes  []uint64
+	bulkLossCount    int
+}
+
+func newStripeFixture(t *testing.T, seed uint64) *stripeFixture {
+	f := &stripeFixture{t: t, world: simulated.NewWorld(seed)}
+	f.world.NetworkLatency = func(_, _ string) time.Duration { return time.Duration(1+f.world.Random.IntN(30)) * time.Millisecond }
+	f.dialer, f.acceptor = newTestNetwork(f.world, "a", 1), newTestNetwork(f.world, "b", 1)
+	connectNetworks(f.world, f.dialer, f.acceptor)
+	f.dialer.Consensus, f.acceptor.Consensus = f, f
+	return f
+}
+
+// buildAppendData makes every third append too small for a stripe.
+func buildAppendData(index uint64) []byte {
+	return bytes.Repeat([]byte{byte(index)}, 1+minStripedBytes*int(index%3))
+}
+
+func (f *stripeFixture) HandleFrame(inbound *Inbound, kind FrameType, body []byte) error {
+	if kind == FrameProgress {
+		return Deliver(inbound, body, (*Inbound).HandleProgress)
+	}
+	message, _, err := new(Codec).DecodeRaft(body)
+	if err != nil || inbound.Hello.Channel != ChannelBulk || !bytes.Equal(message.Entries[0].GetData(), buildAppendData(message.GetIndex())) {
+		f.t.Fatalf("append %d on channel %d has other data than were sent, with error %v", message.GetIndex(), inbound.Hello.Channel, err)
+	}
+	f.receivedIndexes = append(f.receivedIndexes, message.GetIndex())
+	return nil
+}
+
+func (f *stripeFixture) HandleBulkLoss(*Peer)       { f.bulkLossCount++ }
+func (f *stripeFixture) HandleInboundLoss(*Inbound) {}
+
+// runTicks sends appendCount appends just before each tick, unless the bulk link is disconnected.
+func (f *stripeFixture) runTicks(tickCount, appendCount int) {
+	for range tickCount {
+		f.dialer.Loop.Post(func() {
+			for link, count := &f.dialer.Peers[0].Bulk, 0; count < appendCount && link.Conn != nil; count++ {
+				f.sentCount++
+				message := &raftpb.Message{Index: new(f.sentCount), Entries: []*raftpb.Entry{{Data: buildAppendData(f.sentCount)}}}
+				link.SendRaft(FramePackedAppend, message, Freshness{})
+			}
+		})
+		for _, n := range []*Network{f.dialer, f.acceptor} {
+			n.Loop.Post(func() {
+				n.TickCount++
+				n.Tick()
+			})
+		}
+		f.world.Run(base.DefaultTickInterval)
+	}
+}
+
+func (f *stripeFixture) requireStripeCount(expectedCount int) {
+	f.t.Helper()
+	count := 0
+	for _, inbound := range f.acceptor.Peers[0].Inbound[channelFirstStripe:] {
+		if inbound != nil {
+			count++
+		}
+	}
+	if count != expectedCount {
+		f.t.Fatalf("the acceptor has %d stripes, expected %d", count, expectedCount)
+	}
+}
+
+// requireDelivery checks that each further append arrives once, and in order.
+func (f *stripeFixture) requireDelivery() {
+	f.t.Helper()
+	f.runTicks(3, 0)
+	firstIndex, lossCount := f.sentCount+1, f.bulkLossCount
+	f.receivedIndexes = nil
+	f.runTicks(20, 7)
+	f.runTicks(3, 0)
+	var expected []uint64
+	for offset := range uint64(20 * 7) {
+		expected = append(expected, firstIndex+offset)
+	}
+	if !slices.Equal(f.receivedIndexes, expected) || f.bulkLossCount != lossCount {
+		f.t.Fatalf("received appends %v with %d losses, expected %d from %d on", f.receivedIndexes, f.bulkLossCount-lossCount, len(expected), firstIndex)
+	}
+}
+
+func TestStripesOpenOnlyForBacklogAndKeepOrder(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newStripeFixture(t, seed)
+		f.runTicks(10, 0)
+		f.requireStripeCount(0)
+		f.requireDelivery()
+		f.requireStripeCount(stripeCount)
+	}
+}
+
+func TestEarlierRevisionGetsNoStripes(t *testing.T) {
+	f := newStripeFixture(t, 1)
+	f.dialer.Peers[0].Inbound[ChannelControl].Revision = wire.RevisionCapacity
+	f.requireDelivery()
+	f.requireStripeCount(0)
+}
+
+func TestFaultOfAnyConnectionIsLossOfBulkLink(t *testing.T) {
+	for name, injectFault := range map[string]func(dialed, accepted *Peer){
+		"acceptor closes a stripe":      func(_, accepted *Peer) { accepted.Inbound[channelFirstStripe].HandleClose(nil) },
+		"acceptor closes the bulk link": func(_, accepted *Peer) { accepted.Inbound[ChannelBulk].HandleClose(nil) },
+		"stripe is silent":              func(dialed, _ *Peer) { dialed.stripes.links[1].Conn = discardingConn{dialed.stripes.links[1].Conn} },
+		"marker names no stripe":        func(dialed, _ *Peer) { dialed.Bulk.Send([]byte{byte(FrameStripeMarker), byte(channelCount)}) },
+		"marker is empty":               func(dialed, _ *Peer) { dialed.Bulk.Send([]byte{byte(FrameStripeMarker)}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(5) {
+				f := newStripeFixture(t, seed)
+				f.requireDelivery()
+				f.dialer.Loop.Post(func() { injectFault(f.dialer.Peers[0], f.acceptor.Peers[0]) })
+				f.runTicks(2*silenceTicks, 7)
+				if f.bulkLossCount != 1 || !slices.IsSorted(f.receivedIndexes) {
+					t.Fatalf("received appends %v with %d losses, expected increasing ones and 1", f.receivedIndexes, f.bulkLossCount)
+				}
+				f.requireDelivery()
+				f.requireStripeCount(stripeCount)
+			}
+		})
+	}
+}
