@@ -19,6 +19,9 @@ const (
 	stripeCount = 3
 	// minStripedBytes is the size of an entry that pays for the packet of its marker.
 	minStripedBytes = 16 << 10
+	// Stripes are used only after a tick in which the links wrote minTickBytes of such entries. Each connection adds
+	// its window to the queue of the machine's link, and on a slower one that delays heartbeats and replies by seconds.
+	minTickBytes = 512 << 10
 )
 
 func (c Channel) isStripe() bool { return c >= channelFirstStripe && c < channelCount }
@@ -28,8 +31,10 @@ type stripeSet struct {
 	links [stripeCount]Link
 	// lastIndex selects the link that took the last append: one of links, or the bulk link for stripeCount.
 	lastIndex int
-	// hasLargeAppend is set if an append of minStripedBytes was sent since the last tick.
-	hasLargeAppend bool
+	// offeredBytes is the output that was unwritten at the last tick, plus the entries of sendStriped since then.
+	offeredBytes int
+	// isFast is set if the links wrote minTickBytes between the last two ticks.
+	isFast bool
 }
 
 func (n *Network) createStripes(peer *Peer) {
@@ -45,12 +50,16 @@ func (n *Network) createStripes(peer *Peer) {
 
 func (l *Link) hasPong() bool { return l.Conn != nil && l.pongStore != 0 }
 
-// tickStripes dials the stripes if the bulk link still has the appends of an earlier batch of events.
+// tickStripes dials the stripes if a fast bulk link still has the appends of an earlier batch of events.
 func (p *Peer) tickStripes() {
-	isNeeded := p.stripes.hasLargeAppend && p.Bulk.hasPong() && p.Bulk.Conn.QueuedBytes() >= minStripedBytes && p.GetRevision() >= wire.RevisionIntegrity
-	p.stripes.hasLargeAppend = false
-	for index := range p.stripes.links {
-		if stripe := &p.stripes.links[index]; stripe.Conn != nil {
+	if p.Bulk.Conn == nil {
+		return
+	}
+	s, queuedBytes := &p.stripes, p.MeasureBulkQueue()
+	s.isFast, s.offeredBytes = s.offeredBytes-queuedBytes >= minTickBytes, queuedBytes
+	isNeeded := s.isFast && p.Bulk.hasPong() && queuedBytes >= minStripedBytes && p.GetRevision() >= wire.RevisionIntegrity
+	for index := range s.links {
+		if stripe := &s.links[index]; stripe.Conn != nil {
 			stripe.Tick()
 		} else if isNeeded && p.Bulk.Conn != nil {
 			stripe.Dial()
@@ -59,6 +68,7 @@ func (p *Peer) tickStripes() {
 }
 
 func (p *Peer) closeStripes() {
+	p.stripes.isFast, p.stripes.offeredBytes = false, 0
 	for index := range p.stripes.links {
 		p.stripes.links[index].Close()
 	}
@@ -84,11 +94,11 @@ func (p *Peer) sendStriped(head, shared []byte) {
 		if index < stripeCount {
 			candidate = &s.links[index]
 		}
-		if (index == stripeCount || candidate.hasPong()) && (selected == nil || candidate.Conn.QueuedBytes() < selected.Conn.QueuedBytes()) {
+		if (index == stripeCount || s.isFast && candidate.hasPong()) && (selected == nil || candidate.Conn.QueuedBytes() < selected.Conn.QueuedBytes()) {
 			selected, s.lastIndex = candidate, index
 		}
 	}
-	s.hasLargeAppend = true
+	s.offeredBytes += len(shared)
 	if selected.SendShared(head, shared); selected != &p.Bulk {
 		p.Bulk.pacer.RecordFrame(len(shared)) // The next pong of the bulk link confirms it.
 		p.Bulk.Send([]byte{byte(FrameStripeMarker), byte(selected.channel)})

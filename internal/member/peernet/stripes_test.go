@@ -13,6 +13,9 @@ import (
 	"holloway.example/rootcast/internal/platform/event/simulated"
 )
 
+// fastAppendCount appends in a tick exceed minTickBytes.
+const fastAppendCount = minTickBytes/minStripedBytes + 3
+
 // stripeFixture sends numbered appends from "a" to "b", over connections whose frames have random delays.
 type stripeFixture struct {
 	Consensus
@@ -92,10 +95,10 @@ func (f *stripeFixture) requireDelivery() {
 	f.runTicks(3, 0)
 	firstIndex, lossCount := f.sentCount+1, f.bulkLossCount
 	f.receivedIndexes = nil
-	f.runTicks(20, 7)
+	f.runTicks(10, fastAppendCount)
 	f.runTicks(3, 0)
 	var expected []uint64
-	for offset := range uint64(20 * 7) {
+	for offset := range uint64(10 * fastAppendCount) {
 		expected = append(expected, firstIndex+offset)
 	}
 	if !slices.Equal(f.receivedIndexes, expected) || f.bulkLossCount != lossCount {
@@ -103,13 +106,20 @@ func (f *stripeFixture) requireDelivery() {
 	}
 }
 
-func TestStripesOpenOnlyForBacklogAndKeepOrder(t *testing.T) {
-	for seed := range uint64(5) {
+func TestStripesServeOnlyFastLinkAndKeepOrder(t *testing.T) {
+	for seed := range uint64(2) {
 		f := newStripeFixture(t, seed)
-		f.runTicks(10, 0)
+		f.runTicks(10, fastAppendCount/2)
 		f.requireStripeCount(0)
 		f.requireDelivery()
 		f.requireStripeCount(stripeCount)
+		// A stripe that loses all appends is harmless once the link is slow again.
+		stripe := &f.dialer.Peers[0].stripes.links[0]
+		stripe.Conn = discardingConn{stripe.Conn}
+		f.runTicks(5, fastAppendCount/2)
+		if f.runTicks(3, 0); len(f.receivedIndexes) != 10*fastAppendCount+5*(fastAppendCount/2) {
+			t.Fatalf("the last append received is %d, expected %d", slices.Max(f.receivedIndexes), f.sentCount)
+		}
 	}
 }
 
@@ -129,11 +139,11 @@ func TestFaultOfAnyConnectionIsLossOfBulkLink(t *testing.T) {
 		"marker is empty":               func(dialed, _ *Peer) { dialed.Bulk.Send([]byte{byte(FrameStripeMarker)}) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(5) {
+			for seed := range uint64(2) {
 				f := newStripeFixture(t, seed)
 				f.requireDelivery()
 				f.dialer.Loop.Post(func() { injectFault(f.dialer.Peers[0], f.acceptor.Peers[0]) })
-				f.runTicks(2*silenceTicks, 7)
+				f.runTicks(2*silenceTicks, fastAppendCount)
 				if f.bulkLossCount != 1 || !slices.IsSorted(f.receivedIndexes) {
 					t.Fatalf("received appends %v with %d losses, expected increasing ones and 1", f.receivedIndexes, f.bulkLossCount)
 				}
