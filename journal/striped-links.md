@@ -22,7 +22,8 @@ Raft refuses an append that overtakes another, and the pacer of large commits ne
 append that took a stripe. The follower copies only the frames that arrive early. Sequence numbers were dropped on paper, because the dialer closes all four connections together, and uses none before its first pong.
 
 - A stripe is an ordinary link, with its own pings and timeout. Once it is in use, its failure is one of the bulk link. A stripe that cannot connect does no harm.
-- The stripes open when a tick finds unwritten appends, which means that the socket is full. They stay open until the bulk link closes. Nothing is measured, and no other network sees a change.
+- The stripes open when a tick finds unwritten appends, which means that the socket is full. They stay open until the bulk link closes.
+- They are used only after a tick in which the links wrote 512 KiB, which is 10 MB/s. [Below](#slow-links) is why.
 - Only packed appends of at least 16 KiB take them, so the fragments of large commits and the rules for slow links keep their one connection.
 
 ## Results
@@ -46,6 +47,15 @@ On one machine, a temporary patch limited each connection between three members 
 | One connection | 62,000 | 265,000 | 541 / failed |
 | Stripes | 101,000 | 0 | 24 / 105 |
 | No limit | 100,000 | 0 | 19 / 48 |
+
+## Slow links
+
+The runs above had no least rate. *Wrong guess:* that more connections are harmless where the machine's link is the limit. Each adds its window to that link's queue, behind which heartbeats and replies wait.
+In `TestOverloadedStoreCommitsAtItsCapacity`, whose links have 2 MB/s, the worst interval of seeds 1 to 5 made 529, 537, 861, 599 and 640 commits/s, against 829, 859, 891, 884 and 876 without stripes.
+With the least rate, which those links never reach, it passes again.
+
+With that rule, the run with 25 MiB/s a connection held its rate, at 39 / 152 ms. It had 8,291 failed calls, all in the first second of its warm-up, with a timeout of 3 s and 5% of steal time. Their cause was not traced.
+`failover` at 80,000 commits/s, which one such connection cannot carry, had no failed call and no wrong answer. The rule has not run on many machines, whose connections carried over four times its least rate.
 
 ## What stands in the way
 
