@@ -59,4 +59,7 @@ With that rule, the run with 25 MiB/s a connection held its rate, at 39 / 152 ms
 
 ## What stands in the way
 
-With stripes, the leader's total output stops at 220 to 230 MB/s, where its tunnel uses about two cores. Four copies of the target load need 285 MB/s. That takes a faster link, three members, or forwarding between followers.
+On that cluster the leader's total output then stopped at 220 to 230 MB/s, where its tunnel used about two cores. Four copies of the target load need 285 MB/s. That takes a faster link, three members, or forwarding between followers.
+
+All those runs overstate the shortage, because `hops` took 0.6 cores of each member. On a later cluster with 110 relays and a fifth of its rate, the leader sent 283 to 328 MB/s with stripes, and drained a backlog at 190,000 commits/s.
+Release 0.9.0 also held 163,000 there, on one connection. So the stripes gain only where the members are short of bandwidth.
