@@ -20,6 +20,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A rank's later MPI program runs or is refused](later-mpi-programs.md)
 - [The writes and the barrier of a very large job](fence-at-scale.md)
 - [The leader admits merged commits](fence-admission.md)
+- [The timeline of a fence, and its key order behind relays](fence-timeline.md)
 - [What bounds the reads of a start of a million ranks](exchange-reads-at-12000.md)
 - [Wide reads of many leaves at once](wide-reads.md)
 - [Sending SIGTERM without stopping the tree](sigterm-without-stopping.md)
@@ -57,6 +58,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Staging large commits](staging.md)
 - [Fewer bytes from the leader, or copies between followers](replication-bytes.md)
 - [What held replication to 65 MB/s, and what that limit had hidden](replication-rate.md)
+- [Several connections to each follower](striped-links.md)
 - [Handoff latency on one machine](handoff-latency.md)
 - [What is left of the handoff at full scale](handoff-designs.md)
 - [The tail at `dense`](dense-tail.md)
@@ -66,6 +68,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [How a busy loop waits](polling.md)
 - [A thread for log writes](log-write-thread.md)
 - [The duration of a build](parallel-builds.md)
+- [Breadth-first builds, and hashing in lanes](batched-builds.md)
+- [What an ordinary commit costs a member](commit-cost.md)
 - [One cost for each command](command-cost.md)
 
 ## Brokers and reads
@@ -80,6 +84,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A leaf's second link: to other relays, or to a member](second-link.md)
 - [Reloading the cluster file](reload.md)
 - [What else a read costs](broker-cpu.md)
+- [What a blocking call costs](call-cost.md)
 - [Bounded work in one callback](bounded-callbacks.md)
 
 ## Flow control
@@ -97,6 +102,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Safety check of flow control](flow-safety.md)
 - [One user's small commits](fair-share.md)
 - [Saturating in place of collapsing](overload.md)
+- [Past the capacity, and starved commit windows](overload-0.10.0.md)
+- [Spreading reads over the members](striped-fetches.md)
 - [Slow machines, heavy users and outages in release 0.9.0](degraded-and-noisy-0.9.0.md)
 - [Send windows on a jittery network](window-jitter.md)
 
@@ -191,5 +198,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Results of release 0.3.0 at full scale](scale-0.3.0.md)
 - [Runs at full scale for 0.4.0](scale-0.4.0.md)
 - [Runs on many machines for 0.9.0](scale-0.9.0.md)
+- [Runs on many machines for 0.10.0](scale-0.10.0.md)
 - [Where the time goes on 12,100 brokers](where-the-time-goes.md)
 - [The commit path against 0.8.0, Valkey and etcd](commit-path-figures.md)

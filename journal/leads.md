@@ -152,14 +152,25 @@ Models listed these while they tested the release's fixes. They come from readin
 
 - A member whose own checkpoint has more leases than fit in memory probably dies without the documented message.
 - Appends to inline values of 2 KiB look undercharged: on shared cores, restarts took up to 15 s, and a lease of 5 s ended (seen). A flood of copies of 1 KiB keys took 10 s to replay under 1 GiB (seen).
-- Near a full quota, each commit can force a build, which checkpoints count and the backlog limits do not. 55,000 such commits took 30 to 50 s, against 2.8 s below the quota.
-  Beside 4,000 callers, another user waited 2.9 s, and 4.9 s on shared cores, where a lease of 5 s ended once. So did one beside commits of 99,000 prefix deletions, and one in a mixed load with kills under 1 GiB (seen).
-- A condition on an absent key of 1 KiB can hash 1,024 prefixes, and counts as 3 µs. Under 1 GiB and load, a restarted member was still unreachable after 5 to 10 s (seen twice).
+- A lease of 5 s ended once beside commits of 99,000 prefix deletions, and once in a mixed load with kills under 1 GiB (seen).
+- One commit with 32 MiB of [conditions on absent keys](bugs/absent-key-conditions-undercounted.md) can hold the members for about 2 s. Under 1 GiB and load, a restarted member was still unreachable after 5 to 10 s (seen twice).
 - Refused costly commits have no queue, and all users with full access share one backlog.
 - A voter whose link is slower than the log falls behind again after its checkpoint. A shortage of memory still aborts a backup.
 - A leaf returned to a relay whose port drops only full-size packets, and stalled for 22 s (seen once).
 - `recovery-deletes-last-copy-of-commit` once took 17 s under load, as if refused, and not again in 166 runs. `force-recover` at once after two lost disks was refused, because the old leader had not stepped down (seen once).
 - Three members that ran on stale copies, and then got their directories back, still demanded `force-recover` (seen once).
+- A listing whose pin was made through another parent retried until its deadline around the leader's death. Beside costly small commits, most commits of 16 MiB timed out after 15 s (both seen).
+- With three members of 1 GiB on two cores under costly commits, whole processes stalled for 2 s, and a leader stepped down (seen).
+
+**Speed**
+
+- A leader whose links are full hands over because "another member answers sooner": 6 times in 3.5 minutes at the target, and within fences. One handover chose a follower with 17 to 44% of steal time (seen).
+- With three members, a fence of 1M ranks makes only 300,000 ranks a second, at 183 MB/s and with 35% of the leader idle. The leader stops serving a start's reads after a second (seen).
+- A shortage of 20% falls on a few relays. A window that adopts a stall as its base latency may keep it while the store has a backlog.
+- Other jobs' p99 in a burst of puts through one relay rose from 258 to 338 ms with the [changes to the windows](overload-0.10.0.md), in overlapping ranges (seen).
+- Brokers have batches of 20 to 50 ms while 12,500 fences reach each. A pipeline whose log index is stale runs each `Fence` in a goroutine until the refresh arrives (seen).
+- One pair of concurrent large jobs in eight shares a broker's burst window.
+- The Go client lists 1,000 values of 3 KB in 23 to 30 ms, where C takes 7. A `Put` of 8 MiB costs it 25 ms of CPU time, where `StreamCommit` costs 3 (seen).
 
 **Preemption**
 
