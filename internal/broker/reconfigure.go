@@ -48,6 +48,9 @@ const (
 	minBurstBytes = 768 << 10
 	// Fewer senders than minBurstSenderCount reach that sum in a few round trips.
 	minBurstSenderCount = 8
+	// minCommitCount is the sum of the least commit windows of the members' children: 10 ms of a peak. With less, a few
+	// children hold back a load that starts at once. Fewer than minCommitSenderCount have a smaller sum. See journal/cold-memory.md.
+	minCommitCount, minCommitSenderCount = 1536, 16
 	// minWindowUnitBytes converts Config.MinCommitWindow.
 	minWindowUnitBytes = 64
 )
@@ -65,8 +68,12 @@ func (b *Broker) configureWindows() {
 	commits := &b.backend.commitTable
 	isBelowRelay := b.config.Role == role.Leaf || b.config.Role == role.Relay
 	commits.isTop = !isBelowRelay
-	commits.window.SetMinLimit(minLimit)
-	commits.window.Overload.MinBacklogCount = minLimit * max(b.config.MemberChildCount, 1)
+	minCommitLimit := minLimit
+	if b.config.MinCommitWindow == 0 && b.config.MemberChildCount > 0 {
+		minCommitLimit = max(minLimit, minCommitCount/max(b.config.MemberChildCount, minCommitSenderCount))
+	}
+	commits.window.SetMinLimit(minCommitLimit)
+	commits.window.Overload.MinBacklogCount = minCommitLimit * max(b.config.MemberChildCount, 1)
 	minLimitBytes := cmp.Or(b.config.MinCommitWindow*minWindowUnitBytes, minBurstBytes/max(b.config.MemberChildCount, minBurstSenderCount))
 	for index := range commits.burstWindows {
 		commits.burstWindows[index].MinLimitBytes = minLimitBytes

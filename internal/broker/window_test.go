@@ -77,6 +77,21 @@ func TestCommitPassesAnotherJobsBurstAtLeaf(t *testing.T) {
 	}
 }
 
+func TestChildrenOfMembersDivideLeastCommitWindow(t *testing.T) {
+	for childCount, expectedCount := range map[int]int{2: 96, 16: 96, 32: 48, 64: 24, 1000: 24} {
+		w := newTestWorld(t)
+		member := w.startMember("member", 1)
+		w.startBroker("leaf", broker.Config{Role: role.TopLeaf, MemberChildCount: childCount}, "member")
+		c := w.connect("leaf")
+		for index := range 200 {
+			c.send(makeCommit(index))
+		}
+		if w.Run(windowTestDelay); member.commitCount != expectedCount {
+			t.Errorf("%d commits were in flight at one of %d children, expected %d", member.commitCount, childCount, expectedCount)
+		}
+	}
+}
+
 func TestMergedCommitsHaveTheirOwnWindow(t *testing.T) {
 	const mergedCount = 5
 	w := newTestWorld(t)
