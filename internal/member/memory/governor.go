@@ -21,6 +21,9 @@ const refreshInterval = time.Second
 // Only a collection frees deleted nodes, and deletions allocate too little to start one.
 const fragmentedRefreshCount = 5
 
+// The reserve is refilled whenever the tree has grown by 1/refillDivisor.
+const refillDivisor = 16
+
 // Under an advisory limit, the last export is aborted only once a limit of the kernel has fewer than abortSteps steps free.
 // The member exits below exitSteps.
 const abortSteps, exitSteps = 8, 4
@@ -76,6 +79,7 @@ func StartGovernor(ctx context.Context, options Options) (*Governor, error) {
 	g := &Governor{options: options, maxHeapBytes: uint64(debug.SetMemoryLimit(-1))}
 	g.applyLimits(limits)
 	go g.followLimits(ctx, err != nil)
+	go g.maintainReserve(ctx)
 	return g, nil
 }
 
@@ -91,6 +95,23 @@ func (g *Governor) followLimits(ctx context.Context, hasStartedWithError bool) {
 			g.applyLimits(limits)
 		}
 		<-ticker.C
+	}
+}
+
+// maintainReserve makes the pages that a peak needs at once resident before it, since their first use is slow on a new virtual machine.
+// It follows only the growth of the tree, so a peak that takes the reserve does not refill it. See journal/cold-memory.md.
+func (g *Governor) maintainReserve(ctx context.Context) {
+	ticker := time.NewTicker(refreshInterval)
+	defer ticker.Stop()
+	for filledTreeBytes := uint64(0); ctx.Err() == nil; <-ticker.C {
+		snapshots := g.history.Load()
+		if snapshots == nil {
+			continue
+		}
+		if treeBytes := snapshots.MeasureNewestTree(); treeBytes > filledTreeBytes+filledTreeBytes/refillDivisor {
+			filledTreeBytes = treeBytes
+			slab.FillReserve(g.current.Load().computeReserve(treeBytes, slab.ReadUsage().OccupiedBytes))
+		}
 	}
 }
 

@@ -47,6 +47,11 @@ func (b budget) describeHistoryMemory() history.Memory {
 	return history.Memory{LimitBytes: b.limitBytes, NodeBytes: b.nodeBytes, GrowthRate: max(slab.MeasurePopulationRate()/populationShareDivisor, 1)}
 }
 
+// computeReserve returns the argument of slab.FillReserve. A small store has a small reserve, and a member that is short of memory none.
+func (b budget) computeReserve(treeBytes, occupiedBytes uint64) uint64 {
+	return min(treeBytes/2, (b.nodeBytes-min(occupiedBytes, b.nodeBytes))/8)
+}
+
 // computeGrowthFactor returns the ratio of nodeBytes to the quota, which is between 4/3 and 2.
 func (b budget) computeGrowthFactor() float64 {
 	spareBytes := max(b.nodeBytes/spareDivisor, min(minSpareBytes, b.nodeBytes/2))

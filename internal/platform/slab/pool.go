@@ -80,13 +80,32 @@ func (p *slabPool) takeSlab() *slab {
 	stack := &p.resident
 	if len(p.resident) == 0 {
 		if len(p.absent) < p.computeEarlySlabCount() {
-			p.addRegion()
+			go populateRegion(p.addRegion())
 		}
 		stack = &p.absent
 	}
 	s := popLast(stack)
 	s.setReleased(false)
 	return s
+}
+
+// FillReserve adds resident slabs until byteCount are empty, or as many as ReleaseExcess always keeps. It populates them on the calling thread.
+func FillReserve(byteCount uint64) {
+	slabCount := int(min(byteCount/slabBytes, minKeptSlabs))
+	// Allocations may take the slabs meanwhile, so the number of regions has a bound of its own.
+	for range slabCount / slabsPerRegion {
+		populateRegion(pool.addRegionBelow(slabCount))
+	}
+}
+
+// addRegionBelow is addRegion if that leaves at most maxEmptyCount slabs empty.
+func (p *slabPool) addRegionBelow(maxEmptyCount int) (unpopulated []byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.resident)+len(p.absent)+slabsPerRegion > maxEmptyCount {
+		return nil
+	}
+	return p.addRegion()
 }
 
 // computeEarlySlabCount returns how many slabs are populated ahead of their use. An Allocate that overtakes
@@ -150,7 +169,8 @@ func (p *slabPool) takeExcess(neededBytes uint64) *slab {
 }
 
 // addRegion puts a new region's slabs at the bottom of absent, in the order in which its pages are populated.
-func (p *slabPool) addRegion() {
+// It returns the memory to populate. That is none for the first region, so a small process keeps only the pages that it touches.
+func (p *slabPool) addRegion() (unpopulated []byte) {
 	var slabs []*slab
 	if known := p.slabs.Load(); known != nil {
 		slabs = *known
@@ -162,11 +182,13 @@ func (p *slabPool) addRegion() {
 		slabs, added[slabsPerRegion-1-index] = append(slabs, &created[index]), &created[index]
 	}
 	p.slabs.Store(&slabs)
-	p.absent = slices.Concat(added, p.absent)
+	if p.absent = slices.Concat(added, p.absent); len(slabs) == slabsPerRegion {
+		return nil
+	}
+	return memory
 }
 
 // takeRegionMemory returns the memory that follows regionCount regions.
-// A process that needs only the first region keeps only the pages that it touches.
 func (p *slabPool) takeRegionMemory(regionCount int) []byte {
 	if len(p.mapped) == 0 {
 		addedCount := min(3*regionCount, maxMappingRegions)
@@ -185,8 +207,5 @@ func (p *slabPool) takeRegionMemory(regionCount int) []byte {
 	}
 	memory := p.mapped[:regionBytes:regionBytes]
 	p.mapped = p.mapped[regionBytes:]
-	if regionCount > 0 {
-		go populateRegion(memory)
-	}
 	return memory
 }

@@ -52,3 +52,14 @@ func TestLimitBoundsEarlySlabs(t *testing.T) {
 		}
 	}
 }
+
+func TestFillReserveAddsOnlyMissingSlabs(t *testing.T) {
+	countEmpty := func() int { return len(pool.resident) + len(pool.absent) }
+	initialCount := countEmpty()
+	for range 2 {
+		FillReserve(uint64(initialCount+2*slabsPerRegion) * slabBytes)
+		if expectedCount := initialCount + min(max(minKeptSlabs-initialCount, 0)/slabsPerRegion, 2)*slabsPerRegion; countEmpty() != expectedCount {
+			t.Errorf("%d slabs are empty, expected %d", countEmpty(), expectedCount)
+		}
+	}
+}

@@ -180,6 +180,16 @@ func (h *History) evictPins(now time.Duration) {
 	h.pins.evictPins(now, h.computeLimits(), &h.window[0])
 }
 
+// MeasureNewestTree returns the footprint of the newest tree, or zero if there is none.
+func (h *History) MeasureNewestTree() uint64 {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if len(h.window) == 0 {
+		return 0
+	}
+	return h.window[len(h.window)-1].tree.Size().Footprint
+}
+
 // Lookup returns the tree at version, if the window has that tree, or it is pinned.
 func (h *History) Lookup(version uint64) (tree.Tree, bool) {
 	h.mutex.RLock()
