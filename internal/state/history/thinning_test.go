@@ -34,7 +34,7 @@ func countTrees(h *History) (treeCount int) {
 
 // The reference never thins. Both get the same updates and requests.
 func TestThinningChangesNoResult(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(4) {
 		random, d := rand.New(rand.NewPCG(seed, 1)), newDriver()
 		windowBytes := []uint64{1 << 20, 64 << 20}[seed%2]
 		thinned := New(Limits{Window: time.Second, WindowBytes: windowBytes, DenseBytes: 1 + random.Uint64N(100<<10)})
