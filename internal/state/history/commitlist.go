@@ -13,8 +13,6 @@ import (
 type CommitList struct {
 	sources [][]byte
 	spans   []commitSpan
-	// successors follow those commits. Only the list of a snapshotRun has any.
-	successors []CommitList
 }
 
 // commitSpan locates the body of a commit in one of CommitList.sources.
@@ -43,26 +41,15 @@ func (l *CommitList) Add(version uint64, body, entry []byte) {
 // getAddress is stable for data that a CommitList retains, which is on the heap.
 func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }
 
-// appendList adds the commits of next, which has no successors. Earlier copies of l stay valid.
-func (l *CommitList) appendList(next CommitList) { l.successors = append(l.successors, next) }
-
 // iterateCommits yields the version and the body of each commit above afterVersion.
 func (l *CommitList) iterateCommits(afterVersion uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		for index, isContinued := 0, l.yieldCommits(afterVersion, yield); isContinued && index < len(l.successors); index++ {
-			isContinued = l.successors[index].yieldCommits(afterVersion, yield)
+		for _, span := range l.spans[sort.Search(len(l.spans), func(index int) bool { return l.spans[index].version > afterVersion }):] {
+			if !yield(span.version, l.sources[span.sourceIndex][span.offset:][:span.size:span.size]) {
+				return
+			}
 		}
 	}
-}
-
-// yieldCommits omits the successors, and returns false once yield has.
-func (l *CommitList) yieldCommits(afterVersion uint64, yield func(uint64, []byte) bool) bool {
-	for _, span := range l.spans[sort.Search(len(l.spans), func(index int) bool { return l.spans[index].version > afterVersion }):] {
-		if !yield(span.version, l.sources[span.sourceIndex][span.offset:][:span.size:span.size]) {
-			return false
-		}
-	}
-	return true
 }
 
 // reachesVersion reports whether the last commit has at least version.

@@ -21,9 +21,7 @@ const windowEntryBytes = 256
 // windowEntry is a published snapshot. The fields about its successor are zero in the newest.
 type windowEntry struct {
 	version uint64
-	// If run is set, it has replaced tree and successorWrites.
-	tree tree.Tree
-	run  *snapshotRun
+	tree    tree.Tree
 	// replacedTotal is the sum of the node bytes that updates replaced up to this version.
 	replacedTotal uint64
 
@@ -54,7 +52,6 @@ type History struct {
 	window      []windowEntry
 	windowBytes uint64
 	growth      growthPacer
-	thinner     thinner
 	pins        pinSet
 	// uncheckedBytes is what updates and new pins have added since the pins were last compared with their limits.
 	uncheckedBytes uint64
@@ -67,7 +64,6 @@ type History struct {
 // New returns a History that has no snapshot.
 func New(limits Limits) *History {
 	limits.Window = cmp.Or(limits.Window, 10*time.Second)
-	limits.DenseBytes = cmp.Or(limits.DenseBytes, defaultDenseBytes)
 	h := &History{limits: limits, memory: defaultMemory}
 	h.Pinner = Pinner{history: h, canReplay: true}
 	return h
@@ -121,7 +117,7 @@ func (h *History) Add(update *Update, now time.Duration) {
 	case update.IsReset || len(h.window) == 0 || h.window[len(h.window)-1].version != update.PreviousVersion:
 		h.pins = slices.DeleteFunc(h.pins, func(p pin) bool { return update.Store != h.store || p.version > update.Version })
 		added.replacedTotal = h.pins.chargeWholeTrees()
-		h.store, h.window, h.windowBytes, h.thinner = update.Store, []windowEntry{added}, 0, thinner{}
+		h.store, h.window, h.windowBytes = update.Store, []windowEntry{added}, 0
 		h.resetCount++
 		h.evictPins(now)
 	case update.Version != update.PreviousVersion:
@@ -137,7 +133,6 @@ func (h *History) Add(update *Update, now time.Duration) {
 		h.window = append(h.window, added)
 	}
 	h.evictSnapshots(now)
-	h.thinSnapshots(now)
 }
 
 // Expire releases the snapshots and pins whose time has passed. The caller repeats it several times a second.
@@ -160,7 +155,6 @@ func (h *History) evictOldestSnapshot(now time.Duration) {
 	h.windowBytes -= h.window[0].retainedBytes
 	h.window[0] = windowEntry{}
 	h.window = h.window[1:]
-	h.thinner.dropOldest()
 }
 
 // evictSnapshots visits the pins only if they may have passed their limit in bytes, so that their number adds little to an update.
@@ -190,11 +184,11 @@ func (h *History) MeasureNewestTree() uint64 {
 	return h.window[len(h.window)-1].tree.Size().Footprint
 }
 
-// Lookup returns the tree at version, if the window has that tree, or it is pinned.
+// Lookup returns the tree at version, if it was published and is in the window, or is pinned.
 func (h *History) Lookup(version uint64) (tree.Tree, bool) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	if index, ok := h.searchWindow(version); ok && h.window[index].run == nil {
+	if index, ok := h.searchWindow(version); ok {
 		return h.window[index].tree, true
 	}
 	if index, ok := h.pins.searchVersion(version); ok {
@@ -274,7 +268,7 @@ func (h *History) pinComputed(version uint64, expiry pinExpiry, now time.Duratio
 		h.pins[pinIndex].extend(expiry)
 		return h.pins[pinIndex].tree, nil
 	}
-	base, err := h.findBase(version, now)
+	base, err := h.findBase(version)
 	if err != nil {
 		return tree.Tree{}, err
 	}
@@ -294,14 +288,14 @@ func (h *History) addPin(added pin, now time.Duration) {
 }
 
 // findBase returns the snapshot at version, or else the one whose successorWrites lead to it.
-func (h *History) findBase(version uint64, now time.Duration) (windowEntry, error) {
+func (h *History) findBase(version uint64) (windowEntry, error) {
 	switch index, isPublished := h.searchWindow(version); {
 	case index == len(h.window):
 		return windowEntry{}, kv.Errorf(kv.CodeNotFresh, "version %d is above the member's newest snapshot", version)
 	case isPublished:
-		return h.findReplayBase(index, now), nil
+		return h.window[index], nil
 	case index > 0:
-		return h.findReplayBase(index-1, now), nil
+		return h.window[index-1], nil
 	}
 	if p := h.pins.findBase(version); p != nil {
 		return windowEntry{version: p.version, tree: p.tree, replacedTotal: p.replacedTotal, successorWrites: p.successorWrites}, nil

@@ -279,11 +279,11 @@ func TestDefaultLimitsFollowTheMemory(t *testing.T) {
 	d, history := newDriver(), New(Limits{})
 	history.Add(d.applyCommits(), 0)
 	history.SetMemory(Memory{LimitBytes: 128 << 30, NodeBytes: 512 << 20})
-	statetest.RequireEqual(t, "limits", history.computeLimits(), Limits{Window: 10 * time.Second, WindowBytes: 256 << 20, PinBytes: 1 << 30, PinCount: 16384})
+	statetest.RequireEqual(t, "limits", history.computeLimits(), Limits{10 * time.Second, 256 << 20, 1 << 30, 16384})
 	history.Add(&Update{Version: 1 << 20, Tree: d.published}, 0)
 	statetest.RequireEqual(t, "window limit at a high rate", history.computeLimits().WindowBytes, 8<<30)
 	history.SetMemory(Memory{LimitBytes: 1 << 30, NodeBytes: 512 << 20})
-	statetest.RequireEqual(t, "limits", history.computeLimits(), Limits{Window: 10 * time.Second, WindowBytes: 64 << 20, PinBytes: 448<<20 - windowEntryBytes*7/8, PinCount: 4096})
+	statetest.RequireEqual(t, "limits", history.computeLimits(), Limits{10 * time.Second, 64 << 20, 448<<20 - windowEntryBytes*7/8, 4096})
 }
 
 func TestWindowGrowsAtTheGrowthRate(t *testing.T) {

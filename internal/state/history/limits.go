@@ -28,8 +28,6 @@ type Limits struct {
 	Window time.Duration
 	// WindowBytes bounds the memory that only the window retains. Past it, the oldest snapshots leave early.
 	WindowBytes uint64
-	// DenseBytes is what updates may replace before a snapshot of the window can lose its tree. See thinning.go.
-	DenseBytes uint64
 	// PinBytes bounds the estimated memory that only pins retain. Past it, the least recently renewed pins end early.
 	PinBytes uint64
 	// PinCount bounds the pinned versions in the same way, and so the work that they add to each update.

@@ -14,12 +14,10 @@ const (
 	// A replay builds a tree, and pins it transiently, once its commits since the last one have cost maxSegmentBytes.
 	// That bounds its buffered writes, and what a later replay repeats.
 	maxSegmentBytes = 1 << 20
-	// Across the thinned updates that precede its own, it takes maxRunSegmentBytes. Larger builds share more of their paths.
-	maxRunSegmentBytes = 16 << 20
 )
 
 // ErrNeedsReplay is the error of History.WithoutReplay for a version whose tree is not computed.
-var ErrNeedsReplay = errors.New("the tree of the version is neither in the window nor pinned")
+var ErrNeedsReplay = errors.New("the version is neither published nor pinned")
 
 // segment describes the nodes that one build of a replay has added. A computed tree may retain those of all its segments.
 type segment struct {
@@ -29,28 +27,22 @@ type segment struct {
 	isCounted bool // scratch space for measureSegments
 }
 
-// replayAndPin pins a version that has no tree. The caller holds replayMutex.
+// replayAndPin pins an unpublished version. The caller holds replayMutex.
 func (h *History) replayAndPin(version uint64, expiry pinExpiry, now time.Duration) (tree.Tree, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if content, err := h.pinComputed(version, expiry, now); !errors.Is(err, ErrNeedsReplay) {
 		return content, err
 	}
-	base, _ := h.findBase(version, now)
+	base, _ := h.findBase(version)
 	computed, resetCount := h.buildPin(&base, pinExpiry{}, now), h.resetCount
 	if index, _ := h.pins.searchVersion(version); index > 0 && h.pins[index-1].version > base.version {
 		nearest := &h.pins[index-1]
 		computed.version, computed.tree, computed.segment = nearest.version, nearest.tree, nearest.segment
-		computed.generation, computed.replacedTotal = nearest.generation, nearest.replacedTotal
 	}
-	publishedVersion := h.findPublishedVersion(version)
 	for computed.version < version {
 		h.mutex.Unlock()
-		if computed.version < publishedVersion {
-			computed.replaySegment(&base.successorWrites, publishedVersion, maxRunSegmentBytes)
-		} else {
-			computed.replaySegment(&base.successorWrites, version, maxSegmentBytes)
-		}
+		computed.replaySegment(&base.successorWrites, version)
 		h.mutex.Lock()
 		if h.resetCount != resetCount {
 			return tree.Tree{}, kv.Errorf(kv.CodeSnapshotExpired, "version %d was discarded when the member replaced its state", version)
@@ -66,16 +58,8 @@ func (h *History) replayAndPin(version uint64, expiry pinExpiry, now time.Durati
 	return computed.tree, nil
 }
 
-// findPublishedVersion returns the window's newest version up to version, or zero.
-func (h *History) findPublishedVersion(version uint64) uint64 {
-	if index, _ := h.searchWindow(version + 1); index > 0 {
-		return h.window[index-1].version
-	}
-	return 0
-}
-
 // replaySegment advances the version and the tree of p by one build, at most to lastVersion.
-func (p *pin) replaySegment(commits *CommitList, lastVersion, maxBytes uint64) {
+func (p *pin) replaySegment(commits *CommitList, lastVersion uint64) {
 	var (
 		codec                   wire.Codec
 		body                    wire.CommitBody
@@ -87,7 +71,7 @@ func (p *pin) replaySegment(commits *CommitList, lastVersion, maxBytes uint64) {
 		if version > lastVersion {
 			break
 		}
-		if bufferBytes >= maxBytes {
+		if bufferBytes >= maxSegmentBytes {
 			reachedVersion = version - 1
 			break
 		}
