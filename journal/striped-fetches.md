@@ -83,6 +83,17 @@ Real latencies nearly always differ by an eighth, so the stripes were in effect 
 | **`AddMargin`, in chunks of 128 keys** | **1.12, 87, 33,000** | **1.34, 112, 35,700** |
 | In chunks of 256 | 1.15, 109, 33,200 | 1.47, 147, 36,300 |
 
+The final rule then ran on another such cluster, with quiet members, alternately with release 0.9.0. The new nodes also had this release's other changes.
+
+| Reads of two starts, s | The median machine | 90% | Other jobs' handoff p99, ms; that of `hops` |
+|---|---|---|---|
+| 0.9.0 | 3.0, 2.8 | 3.4, 3.2 | 248; 133 |
+| **New,** with a handover | 2.3, 2.5 | 2.7, 2.8 | 532; 201 |
+| 0.9.0 | 2.6, 2.4 | 3.3, 2.8 | 151; 97 |
+| **New** | 2.3, 2.5 | 2.7, 2.8 | 195; 159 |
+
+Each follower sent 350 to 535 MB/s, with 7 to 46 children. Plain TCP needed 1.6 s for these bytes from five members. The other jobs' p99 is no better.
+
 Not striped: reads that need a newer version, wide reads, tree nodes, and the fetches of a leaf below a relay, whose parent announces only the keys that it has returned.
 
 ## Moves
@@ -115,6 +126,20 @@ On 160 relays under overload, the moves for latency fell from about 670 in a run
 `TestStealTimeOnAllHostsMovesNothing` then failed at its seed. In a burst of steal time, a leaf's gain touched 200 ms once, and from there it could only grow, although the burst had ended.
 That rule lets the siblings of a first mover follow from an overloaded parent. It now applies only if the parent was late in eight consecutive rounds. Seeds 1 to 6 have no move, and still leave a capped or starved parent in time.
 
+## Faults and the usual load, with real processes
+
+These are on 18 cores of a shared machine, before "upstream: stripe only from a clearly slower parent, in chunks", with 32 brokers and 5,000 commits a second. Cells are handoff p99 in ms, in single runs. No call failed.
+
+| `degraded`, from 1.6 s after the onset | Healthy | Delay | CPU | Link |
+|---|---|---|---|---|
+| A follower of three | 10.8 | 16.1 | 9.4 | 9.2 |
+| A relay | 11.7 | | 14.1 | 14.1 |
+| Two followers of five | 11.7 | | | 22.9 |
+
+The last row exceeds its goal of 22.5, but began before the goal's 3 s. From 3 s on, another run had 9.9 ms and 185 at the onset, and 0.9.0's rules had 14.3 and 561. In `failover` the longest handoff took 86 ms.
+
+Six alternating pairs of `jobs` at `local`, with the final rules and without, gave medians of 3.1 and 3.0 ms for p50, 11.3 and 10.1 for p99, and 7.6 and 7.5 cores. The p99 ranged from 8.7 to 75 and from 7.5 to 18, so that excludes only a large cost.
+
 ## The cost of a start's reads on one machine
 
 `exchange --scale dense --exchange-mode fence --brokers 8 --ranks 100000 --sessions 125000 --keys 500000 --commit-rate 15000 --read-rate 800000`, on 18 cores. The reads took 0.35 to 0.74 s in all variants.
@@ -133,3 +158,12 @@ That rule lets the siblings of a first mover follow from an overloaded parent. I
 | Receiving TLS, with its system calls | 6 |
 
 No term is large. Dropping the two repeated lookups would save at most a tenth, and was not built. The reads of 200,000 ranks are 3.2M keys, so brokers need about 4.6 CPU seconds, and no fewer than 0.3 s on 16 loops.
+
+## Open
+
+- **The leader stops serving a start after 1 to 2 s,** while it is 60% idle. With three members the reads then took 5.2 and 6.6 s. The likely cause is that `BurstDetector` takes the rate for the usual one, soonest in a young broker; it was not traced.
+  Without that condition, an overload of commits could send reads to the leader's link, which is then the bottleneck.
+- **The children are not even, only their fetches are.** About 100 relays still move during a fence, when a follower lags, and return after 20 to 60 s. Token reads and announcements follow the children.
+- A stripe waits until its member has the broker's version, so a lagging follower serves few.
+- The reads are bound by the members' network CPU. The windows were not changed.
+- The choices of parents that failed were measured as local edits, and have no commit.
