@@ -80,10 +80,27 @@ took 0.77 s before, which is until the first ended, and 0.48 s now, or 0.45 with
 
 | Change | Its own effect |
 |---|---|
-| A group's remaining parts leave at any reply, and not only at the last. The arrivals that end a burst skip their call interval | From the last reply to the release: 30 to 39 ms before, 17 and 22 now. The whole fence's time is too noisy to show it |
+| A group's remaining parts leave at any reply, and not only at the last. The arrivals that end a burst skip their call interval | From the last reply to the release: 30 to 39 ms before on 18 cores, and 17 and 22 now on 32. The whole fence's time is too noisy to show it |
 | A part goes from the read buffer to a reused one, and only a queue copies a merged commit | The brokers' CPU time for receiving 200,000 fences: 350 and 357 ms before, 271 and 251 now. `BenchmarkRank` allocates 770 B for a rank, not 1,440 |
 | A round's tree holds pointers to its arrival sets, and an unchanged renewal is not merged | `BenchmarkRenewedBarrier`: 380, 339, 376 ms before, and 208, 260, 292. Arrivals were 0.86 of the real leader's 2.26 s of execution |
 | Brokers sort the callers | Not timed. The sort was 0.08 s of that leader's execution |
+
+## Result
+
+Three alternating runs on 32 cores, with the commands of docs/performance.md and one generator. Each run has two exchanges. "Before" is "scenarios: run slurm-cancel-at-start-leaks-grant only by name".
+"After" is "flow: let a burst of merged commits queue 5 ms at first", so it **also has that day's changes of the tree, the commit path and the reads,** to which any gain of `Put` belongs.
+The cores waited for their host for 55, 41 and 25 s in the runs before, and for 32, 26 and 16 s after, which may favour the latter. No call failed, and no answer was wrong.
+
+| 200,000 ranks | Before | After | Goal |
+|---|---|---|---|
+| `Fence`: first release, s | 1.26, 1.01; 0.93, 0.97; 0.91, 1.01 | 0.83, 0.94; 0.84, 0.90; 0.77, 0.83 | |
+| Read, the slower of two, s | 3.13, 2.50, 2.46 | 2.34, 2.34, 2.21 | 1.1 |
+| Other jobs' p50; p99, ms | 30, 26, 19; 96, 73, 55 | 20, 19, 17; 57, 52, 50 | p99 50 |
+| `Put`: first release, s | 1.70, 2.11; 1.75, 1.80; 1.54, 1.61 | 1.21, 1.77; 1.41, 1.30; 1.26, 1.54 | |
+| Read, the slower of two, s | 3.86, 3.46, 3.12 | 3.34, 2.67, 2.89 | 2.2 |
+| Other jobs' p50; p99, ms | 25, 25, 22; 84, 76, 64 | 22, 20, 21; 57, 57, 55 | p99 50 |
+
+**The goals are missed,** the p99 narrowly. The reads after a fence take 1.3 to 1.5 s, which alone exceeds its goal.
 
 ## Wrong guesses
 
@@ -98,5 +115,5 @@ took 0.77 s before, which is until the first ended, and 0.48 s now, or 0.45 with
   Why three members reach only 300,000 ranks a second, at 183 MB/s and with 35% of the leader idle, is not known.
 - **On one machine, no single term.** A rank costs each member about 0.9 µs to execute, 0.25 for its arrival and 1.4 to build, and its broker and its own process 3 to 5 µs each.
   The writes alone take three quarters of the goal of 1.1 s, and the ranks need 0.25 to 0.4 s to start.
-- **With `Put`, the ordinary path.** On 18 cores with little other traffic, the writes took 0.85 to 0.92 s and 12 core-seconds, where fences took 0.5 s and 7. No queue sorts them, so 1,700 B are replaced for each key.
+- **With `Put`, the ordinary path.** On 18 cores with little other traffic, the writes took 0.85 to 0.92 s and about 13 core-seconds, where fences took 0.5 s and about 7. No queue sorts them, so 1,700 B are replaced for each key.
   A window that allows 15 or 40 ms of delay, not 5, gave 0.73 to 1.00 s, and a p99 of 75 and 86 ms in place of 51.
