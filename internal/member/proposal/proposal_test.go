@@ -86,6 +86,27 @@ func TestStallOfLeaderDoesNotDelayLaterLargeCommits(t *testing.T) {
 	}
 }
 
+func TestLargeCommitPausesForSmallOnesThatWaitedForItsPredecessor(t *testing.T) {
+	for hasSmallCommit, expectedCount := range map[bool]int{false: 2, true: 1} {
+		stager, log, now := Stager{CongestionWindow: new(flow.CongestionWindow)}, new(recordingLog), time.Hour
+		stager.Stage(Batch{Data: statemachine.AppendCommit(nil, 1, make([]byte, 512<<10))})
+		stager.ProposeFragments(log, 0, 0, now)
+		index := uint64(len(log.entryBytes))
+		if stager.ProposeFragments(log, index, 0, now); hasSmallCommit {
+			stager.LastSmallIndex = index + 1
+			stager.CongestionWindow.ObserveProposal(now)
+		}
+		stager.Stage(Batch{Data: statemachine.AppendCommit(nil, 2, make([]byte, 512<<10))})
+		stager.ProposeFragments(log, index, index, now+500*time.Millisecond)
+		if completedCount := 2 - len(stager.commitsByTag); completedCount != expectedCount {
+			t.Errorf("with hasSmallCommit %t, %d commits were completed, expected %d", hasSmallCommit, completedCount, expectedCount)
+		}
+		if limit := stager.CongestionWindow.GetLimit(now + time.Second); limit != flow.MaxCongestionWindowBytes {
+			t.Errorf("the congestion window has %d bytes after the last small commit, expected that of an idle store", limit)
+		}
+	}
+}
+
 func TestLeaderAssemblesOnlyConsecutiveFragments(t *testing.T) {
 	forwarder, follower := Forwarder{Codec: new(peernet.Codec)}, new(peernet.Peer)
 	assemble := func(start, totalBytes uint32, data string) (string, error) {

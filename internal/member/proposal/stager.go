@@ -55,6 +55,8 @@ type Stager struct {
 	unapplied      []stagedEntry
 	unappliedBytes int
 	unappliedTime  time.Duration
+	// LastSmallIndex is that of the newest entry of small commits in term.
+	LastSmallIndex uint64
 	// refusals holds, oldest first, the errors of commits that did not fit. Each is sent when a commit leaves, or
 	// after maxRefusalDelay, because the retry that it causes transfers the whole commit again.
 	refusals []delayedRefusal
@@ -178,15 +180,20 @@ func (s *Stager) WithdrawCommit(tag uint64) bool {
 // SetRole refuses the commits of an earlier term or role.
 func (s *Stager) SetRole(term uint64, isLeader bool) {
 	if s.term != term || s.isLeader != isLeader {
-		s.term, s.isLeader = term, isLeader
+		s.term, s.isLeader, s.LastSmallIndex = term, isLeader, 0
 		s.RefuseCommits(base.ErrNoLeader)
 	}
 }
 
 func (s *Stager) observeProgress(commitIndex, appliedIndex uint64, now time.Duration) {
 	for index := range s.unapplied {
-		if entry := &s.unapplied[index]; entry.commitTime == 0 && entry.index <= commitIndex {
+		entry := &s.unapplied[index]
+		if entry.commitTime == 0 && entry.index <= commitIndex {
 			entry.commitTime = now
+		}
+		// Small commits that wait for this apply fill the brokers' windows, so the lack of new ones does not mean an idle store.
+		if entry.isLast && entry.commitTime != 0 && entry.index < s.LastSmallIndex {
+			s.CongestionWindow.ObserveProposal(now)
 		}
 	}
 	for len(s.unapplied) > 0 && s.unapplied[0].index <= appliedIndex {

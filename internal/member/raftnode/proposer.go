@@ -130,7 +130,8 @@ func (p *proposer) flushProposals() {
 		if err := submit(group); err != nil {
 			proposal.RefuseAll(group, err)
 		} else if p.IsLeader() {
-			p.messages.congestionWindow.startSample(p.unapplied.GetLastIndex(), p.stampTime)
+			p.stager.LastSmallIndex = p.unapplied.GetLastIndex()
+			p.messages.congestionWindow.startSample(p.stager.LastSmallIndex, p.stampTime)
 		}
 		for index := range group {
 			group[index].Release()
