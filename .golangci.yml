@@ -107,7 +107,6 @@ linters:
             - holloway.example/rootcast/internal/platform/mutation
             - holloway.example/rootcast/internal/model/fingerprint
             - holloway.example/rootcast/internal/platform/prefetch
-            - holloway.example/rootcast/internal/platform/slab
             - holloway.example/rootcast/internal/model/tree
             - holloway.example/rootcast/internal/model/usage
             - holloway.example/rootcast/internal/model/wire

@@ -44,10 +44,8 @@ func divideLimit(limitBytes uint64) budget {
 }
 
 func (b budget) describeHistoryMemory() history.Memory {
-	return history.Memory{LimitBytes: b.limitBytes, NodeBytes: b.nodeBytes, GrowthRate: measureGrowthRate}
+	return history.Memory{LimitBytes: b.limitBytes, NodeBytes: b.nodeBytes, GrowthRate: max(slab.MeasurePopulationRate()/populationShareDivisor, 1)}
 }
-
-func measureGrowthRate() uint64 { return slab.MeasurePopulationRate() / populationShareDivisor }
 
 // computeReserve returns the argument of slab.FillReserve. A small store has a small reserve, and a member that is short of memory none.
 func (b budget) computeReserve(treeBytes, occupiedBytes uint64) uint64 {

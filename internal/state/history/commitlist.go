@@ -2,8 +2,6 @@ package history
 
 import (
 	"iter"
-	"runtime"
-	"slices"
 	"sort"
 	"unsafe"
 )
@@ -15,8 +13,6 @@ import (
 type CommitList struct {
 	sources [][]byte
 	spans   []commitSpan
-	// owner is set if sources are outside the Go heap. No slice of them may then leave the list.
-	owner *blockOwner
 }
 
 // commitSpan locates the body of a commit in one of CommitList.sources.
@@ -49,20 +45,11 @@ func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.Slic
 func (l *CommitList) iterateCommits(afterVersion uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		for _, span := range l.spans[sort.Search(len(l.spans), func(index int) bool { return l.spans[index].version > afterVersion }):] {
-			body := l.getBody(span)
-			if l.owner != nil {
-				body = slices.Clone(body)
-				runtime.KeepAlive(l.owner)
-			}
-			if !yield(span.version, body) {
+			if !yield(span.version, l.sources[span.sourceIndex][span.offset:][:span.size:span.size]) {
 				return
 			}
 		}
 	}
-}
-
-func (l *CommitList) getBody(span commitSpan) []byte {
-	return l.sources[span.sourceIndex][span.offset:][:span.size:span.size]
 }
 
 // reachesVersion reports whether the last commit has at least version.

@@ -110,10 +110,6 @@ func (h *History) ReleaseSnapshots() bool {
 // Add records the next update. A reset, or an update that does not follow the
 // last one, discards the window, which shares no memory with it. Pins of the same store stay.
 func (h *History) Add(update *Update, now time.Duration) {
-	commits := update.Commits
-	if h.exceedsBaseWindow() {
-		commits = commits.moveOffHeap()
-	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	added := windowEntry{version: update.Version, tree: update.Tree}
@@ -126,8 +122,8 @@ func (h *History) Add(update *Update, now time.Duration) {
 		h.evictPins(now)
 	case update.Version != update.PreviousVersion:
 		previous := &h.window[len(h.window)-1]
-		h.growth.refill(previous.tree.Size().Footprint+h.windowBytes, h.memory.measureGrowthRate(), now)
-		previous.supersededAt, previous.successorWrites = now, commits
+		h.growth.refill(previous.tree.Size().Footprint+h.windowBytes, h.memory.GrowthRate, now)
+		previous.supersededAt, previous.successorWrites = now, update.Commits
 		previous.writeBytes, previous.isProtected = update.EntryBytes+update.Commits.measureBytes(), update.IsProtected
 		previous.retainedBytes = windowEntryBytes + update.Replaced.Bytes + previous.writeBytes
 		h.windowBytes += previous.retainedBytes

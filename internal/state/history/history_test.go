@@ -293,7 +293,7 @@ func TestWindowGrowsAtTheGrowthRate(t *testing.T) {
 	var now time.Duration
 	requireWindowAfter := func(growthRate uint64, duration time.Duration, expectedMiB uint64) {
 		t.Helper()
-		history.SetMemory(Memory{LimitBytes: 128 << 30, NodeBytes: 100 << 30, GrowthRate: func() uint64 { return growthRate }})
+		history.SetMemory(Memory{LimitBytes: 128 << 30, NodeBytes: 100 << 30, GrowthRate: growthRate})
 		for end := now + duration; now < end; now, d.version = now+updateInterval, d.version+updateVersionCount {
 			history.Add(&Update{
 				Store: 1, PreviousVersion: d.version, Version: d.version + updateVersionCount, Tree: d.published,

@@ -42,15 +42,8 @@ type Memory struct {
 	LimitBytes uint64
 	// NodeBytes is the part of LimitBytes that is for the nodes of all trees.
 	NodeBytes uint64
-	// GrowthRate returns the bytes a second by which the window may now raise the size of all trees. If it is nil, there is no limit.
-	GrowthRate func() uint64
-}
-
-func (m *Memory) measureGrowthRate() uint64 {
-	if m.GrowthRate == nil {
-		return 0
-	}
-	return m.GrowthRate()
+	// GrowthRate is the bytes a second by which the window may raise the size of all trees, or zero for no limit.
+	GrowthRate uint64
 }
 
 // defaultMemory is for a process that does not know its limit.
@@ -76,7 +69,7 @@ func (h *History) computeLimits() Limits {
 	newest := &h.window[len(h.window)-1]
 	treeBytes, memory := newest.tree.Size().Footprint, h.memory
 	neededBytes := baseWindowBytes + treeBytes/16 + (newest.version-h.window[0].version)*windowBytesPerVersion
-	if memory.GrowthRate != nil {
+	if memory.GrowthRate != 0 {
 		neededBytes = min(neededBytes, max(baseWindowBytes+treeBytes/16, h.growth.allowedBytes-min(treeBytes, h.growth.allowedBytes)))
 	}
 	freeBytes := memory.NodeBytes - min(treeBytes+h.windowBytes, memory.NodeBytes)
