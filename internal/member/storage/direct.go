@@ -15,9 +15,8 @@ import (
 	"holloway.example/rootcast/internal/platform/mutation"
 )
 
-// maxDirectBytes bounds the entries that PrepareWrite copies and hashes, which costs less than it did to receive them.
-// It covers the writes at peak: one on the worker needs a P twice, and waits for it behind a tree build.
-const maxDirectBytes = 2 << 20
+// maxDirectBytes bounds the entries that PrepareWrite copies and hashes, so that it takes about 0.1 ms at most.
+const maxDirectBytes = 256 << 10
 
 // directFile is a second descriptor of the log's tail, whose writes bypass the page cache and are durable when they complete.
 type directFile struct {

@@ -2,11 +2,9 @@ package transport
 
 import (
 	"io"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -47,18 +45,6 @@ func enterSyscall()
 //go:linkname exitSyscall runtime.exitsyscall
 func exitSyscall()
 
-// minTimeSlice is the least that Linux accepts.
-const minTimeSlice = 100 * time.Microsecond
-
-// shortenTimeSlice lets the calling thread preempt others when it wakes, from Linux 6.12 on. It does not raise
-// the thread's share of the CPU. A durable write has three wakeups, and each would wait for another thread's slice.
-func shortenTimeSlice() {
-	if attributes, err := unix.SchedGetAttr(0, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
-		attributes.Runtime = uint64(minTimeSlice)
-		_ = unix.SchedSetAttr(0, attributes, 0) // The write only takes longer without it.
-	}
-}
-
 // serveWrites is one system call to the runtime, so it must neither grow its stack, allocate, nor write a pointer.
 //
 //go:nosplit
@@ -92,11 +78,7 @@ func (a *asyncWriter) submitWrite(task inlineTask, write event.DirectWrite, p *p
 	a.setup.Do(func() {
 		descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 		if a.requestFD, a.completionFD, a.hasThread = descriptor, p.wakeupFD, err == nil; a.hasThread {
-			a.thread.Go(func() {
-				runtime.LockOSThread() // The thread ends with the goroutine, so no other inherits its time slice.
-				shortenTimeSlice()
-				a.serveWrites()
-			})
+			a.thread.Go(a.serveWrites)
 		}
 	})
 	if !a.hasThread || a.isWriting.Load() {
