@@ -55,6 +55,20 @@ The first six together, alternately on an idle machine:
 **So log writes are a fifth shorter, and no rate or handoff is shown to be better.** The time moved to apply, and the saved CPU time is within the noise of a whole run. The run with 249 ms was not traced.
 An earlier comparison without the direct reads had 227, 212 and 228 thousand commits/s before, and 196, 232 and 209 after, with 0.6, 8.0 and 2.0 s of waiting against 8.5, 1.3 and 14.
 
+### Shorter log writes made handoffs slower
+
+The two changes of the thread for log writes were then compared alone, on later code and an idle machine:
+
+| Four runs each, in order | Without them | With them |
+|---|---|---|
+| `dense` at 160,000 commits/s: handoff p50, ms | 9.2, 10.0, 10.2, 9.7 | 10.8, 13.0, 13.0, 10.4 |
+| p99, ms | 39, 29, 31, 28 | 139, 55, 35, 29 |
+| `saturate` for 5 s: thousands of commits/s | 244, 245, 191, 242 | 243, 226, 238, 238 |
+| Seconds that the CPUs waited for the host | 5.1, 4.3, 27, 2.2 | 3.7, 23, 11, 4.8 |
+
+They lost all four pairs at `dense`, though the host disturbed two of those, and gained nothing in `saturate`. Neither the cause nor which of the two loses was found.
+"Revert the larger frames and the short time slice of the log's thread" removes both.
+
 ## Wrong guesses
 
 - **That the members' latency limits `saturate`.** A commit spends 11 of its 17 ms in the leader, where a sync takes 2.4 ms and the disk's part of it about 0.3. The rest is run queues.
