@@ -11,14 +11,17 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/state/statemachine"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
-// measureWork returns the work of 200 repetitions of request, in a store whose memory quota has freeBytes.
+// workCommitCount is the length of measureWork's load, whose first entry sets the quota instead.
+const workCommitCount = 200
+
+// measureWork returns the work of the repetitions of request, in a store whose memory quota has freeBytes.
 func measureWork(t *testing.T, request kv.Txn, freeBytes uint64) int64 {
 	t.Helper()
-	const commitCount = 200
 	log := buildLog(amplifyingShape{
-		func() []kv.Txn { return append(buildPuts("a/"+longName, 1000, 0, 0), request) }, commitCount,
+		func() []kv.Txn { return append(buildPuts("a/"+longName, 1000, 0, 0), request) }, workCommitCount,
 		func(int, *rand.Rand) kv.Txn { return request },
 	}, statemachine.LevelIntegrity, 1, false)
 	applier := log.applySetup(t)
@@ -28,8 +31,8 @@ func measureWork(t *testing.T, request kv.Txn, freeBytes uint64) int64 {
 	for _, entry := range log.load {
 		applier.applyEntry(entry)
 	}
-	if applier.startBuild(0)(); applier.update.Version != previousVersion+commitCount-1 {
-		t.Fatalf("%d commits were applied, expected %d", applier.update.Version-previousVersion, commitCount-1)
+	if applier.startBuild(0)(); applier.update.Version != previousVersion+workCommitCount-1 {
+		t.Fatalf("%d commits were applied, expected %d", applier.update.Version-previousVersion, workCommitCount-1)
 	}
 	return applier.work.totalBytes - previousBytes
 }
@@ -38,8 +41,10 @@ func measureWork(t *testing.T, request kv.Txn, freeBytes uint64) int64 {
 func TestFullQuotaForcesNoBuild(t *testing.T) {
 	replacement := buildTxn(kv.Operation{Kind: kv.OperationDeletePrefix, Key: "b/"},
 		kv.Operation{Kind: kv.OperationPut, Key: "b/0", Value: make([]byte, 100)}, kv.Operation{Kind: kv.OperationPut, Key: "a/" + longName + "0"})
-	if fullBytes, freeBytes := measureWork(t, replacement, 0), measureWork(t, replacement, tree.MaxBufferedBytes); fullBytes != freeBytes {
-		t.Errorf("the work is %d bytes at the quota, expected the %d below it", fullBytes, freeBytes)
+	// The measurement of that directory is one seek, which counts as 60 visits.
+	seekBytes := (workCommitCount - 1) * (convertToWorkBytes(txn.Cost{KeyCount: 3, ScannedCount: 60}) - convertToWorkBytes(txn.Cost{KeyCount: 3}))
+	if fullBytes, freeBytes := measureWork(t, replacement, 0), measureWork(t, replacement, tree.MaxBufferedBytes); fullBytes != freeBytes+seekBytes {
+		t.Errorf("the work is %d bytes at the quota, expected the %d below it and %d for seeks", fullBytes, freeBytes, seekBytes)
 	}
 }
 

@@ -55,7 +55,7 @@ func (m *Machine) executeWithinBudget(user uint32, request *kv.Txn, body []byte)
 		return m.buildRefusal(err)
 	}
 	m.makeRoomInEntry(set.GetCost())
-	m.commitWrites(set.Writes, body)
+	m.keys.AddCost(m.commitWrites(set.Writes, body))
 	m.leases.ApplyWrites(m.getContext(), user, set.Writes)
 	for index := range set.Writes {
 		if applied := &set.Writes[index]; applied.Kind == txn.WriteDeletePrefix && applied.Origin != txn.OriginRange {
@@ -66,11 +66,11 @@ func (m *Machine) executeWithinBudget(user uint32, request *kv.Txn, body []byte)
 }
 
 // commitWrites applies the evaluated writes at the next version, and records them for watches and the history.
-// body is an encoded wire.CommitBody that evaluates to writes.
-func (m *Machine) commitWrites(writes []txn.Write, body []byte) {
+// body is an encoded wire.CommitBody that evaluates to writes. It returns the cost of recording their deletions.
+func (m *Machine) commitWrites(writes []txn.Write, body []byte) txn.Cost {
 	m.version++
 	m.pending.writes.Add(m.version, body, m.entry)
-	m.keys.ApplyWrites(m.version, m.level)
+	cost := m.keys.ApplyWrites(m.version, m.level)
 	for index := range writes {
 		if next := &writes[index]; next.Kind == txn.WriteDeletePrefix {
 			m.pending.Prefixes = append(m.pending.Prefixes, next.Key)
@@ -78,6 +78,7 @@ func (m *Machine) commitWrites(writes []txn.Write, body []byte) {
 			m.addWrittenKey(next.Key)
 		}
 	}
+	return cost
 }
 
 // addWrittenKey hashes key while it is in this core's cache. Each frontend would otherwise load and hash it again.

@@ -70,7 +70,7 @@ func (m *Machine) commitOwnOperations(operations []kv.Operation) {
 	body := m.codec.Append(nil, &commit)
 	set := m.keys.EvaluateOperations(commit.Txn.Operations, m.version+1)
 	m.keys.SkipQuotas()
-	m.commitWrites(set.Writes, body)
+	m.addCost(m.commitWrites(set.Writes, body))
 	m.pending.entryBytes += uint64(len(body))
 }
 

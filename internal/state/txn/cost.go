@@ -29,6 +29,7 @@ const (
 // batching, so a replicated decision may rest on it. A refused commit has a cost too. See journal/command-cost.md.
 type Cost struct {
 	// ScannedCount counts the keys that a range operation only visits, and KeyCount those that are looked up or written.
+	// Other work that retains no memory, such as seeks and directory records, counts as the visits that take as long.
 	ScannedCount, KeyCount int
 	// LifetimeCount counts the leases and TTLs that are attached to keys, or that end with them.
 	LifetimeCount int

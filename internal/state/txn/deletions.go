@@ -103,8 +103,8 @@ func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64, level re
 	return false, cost
 }
 
-// recordDeletion records the deletion of a key or a prefix at version.
-func (k *Keyspace) recordDeletion(name string, isPrefix bool, version uint64, level replicated.Level) {
+// recordDeletion records the deletion of a key or a prefix at version, and returns the cost of its directory records.
+func (k *Keyspace) recordDeletion(name string, isPrefix bool, version uint64, level replicated.Level) (cost Cost) {
 	switch {
 	case level.LacksDeletionLog():
 	case level.LacksDeletionTags():
@@ -115,8 +115,9 @@ func (k *Keyspace) recordDeletion(name string, isPrefix bool, version uint64, le
 		k.deletions.addRecord(deletion{hashWithTag(name, keyTag), version})
 	}
 	if level >= replicated.LevelCapacity {
-		k.directories.recordDeletion(name, isPrefix, version, level)
+		cost = k.directories.recordDeletion(name, isPrefix, version, level)
 	}
+	return cost
 }
 
 // GetDeletionHorizon returns the version after which every deletion has a record.

@@ -14,6 +14,8 @@ const (
 	MaxDirectoryRecords = 2 * MaxDeletionCount
 	// MaxDirectoryDepth bounds the records of one deletion. A deeper directory counts as its ancestor at this depth.
 	MaxDirectoryDepth = 12
+	// scannedKeysPerRecord visits take about as long as the addition of one record, with its share of compaction.
+	scannedKeysPerRecord = 15
 )
 
 // directoryTable tells whether a key under a directory may have been deleted after a version. It is empty below replicated.LevelCapacity.
@@ -59,37 +61,40 @@ func findRecordedDirectory(name string) string {
 // formatRawPrefixMarker returns the name of the record that all raw prefixes directly within directory share. No directory has such a name.
 func formatRawPrefixMarker(directory string) string { return directory + "*" }
 
-// recordDeletion records the deletion of a key or a prefix at version.
-func (t *directoryTable) recordDeletion(name string, isPrefix bool, version uint64, level replicated.Level) {
-	directory := findRecordedDirectory(name)
+// recordDeletion records the deletion of a key or a prefix at version. It returns the cost of the added records but one,
+// which the deletion's Cost.KeyCount covers. Only records of the same version are skipped, so a restart does not change that cost.
+func (t *directoryTable) recordDeletion(name string, isPrefix bool, version uint64, level replicated.Level) Cost {
+	directory, addedCount := findRecordedDirectory(name), 0
 	switch {
 	case !isPrefix:
 	case level < replicated.LevelIntegrity:
-		t.addDistinctRecord(deletion{hashWithTag(name, len(name)), version})
+		addedCount = t.addDistinctRecord(deletion{hashWithTag(name, len(name)), version})
 	case name == directory:
 		// This record also stands for the directory's own.
-		t.addDistinctRecord(deletion{hashWithTag(name, len(name)), version})
+		addedCount = t.addDistinctRecord(deletion{hashWithTag(name, len(name)), version})
 		directory = findParentDirectory(directory)
 	default:
-		t.addDistinctRecord(deletion{hashWithTag(formatRawPrefixMarker(directory), keyTag), version})
+		addedCount = t.addDistinctRecord(deletion{hashWithTag(formatRawPrefixMarker(directory), keyTag), version})
 	}
 	for ; directory != ""; directory = findParentDirectory(directory) {
-		t.addDistinctRecord(deletion{hashWithTag(directory, keyTag), version})
+		addedCount += t.addDistinctRecord(deletion{hashWithTag(directory, keyTag), version})
 	}
+	return Cost{ScannedCount: max(addedCount-1, 0) * scannedKeysPerRecord}
 }
 
 func findParentDirectory(directory string) string {
 	return directory[:strings.LastIndexByte(strings.TrimSuffix(directory, "/"), '/')+1]
 }
 
-func (t *directoryTable) addDistinctRecord(record deletion) {
+func (t *directoryTable) addDistinctRecord(record deletion) (addedCount int) {
 	if t.newestVersions[record.hash] == record.version {
-		return
+		return 0
 	}
 	if len(t.records) == MaxDirectoryRecords {
 		t.compactRecords()
 	}
 	t.appendRecord(record)
+	return 1
 }
 
 // compactRecords drops the superseded records, and then the oldest ones until the table is half full.

@@ -63,17 +63,19 @@ func (k *Keyspace) EvaluateOperations(operations []kv.Operation, version uint64)
 }
 
 // ApplyWrites changes the tree by the evaluated writes, and records their deletions for conditions.
-func (k *Keyspace) ApplyWrites(version uint64, level replicated.Level) {
+// It returns the cost of those records, which no budget includes yet.
+func (k *Keyspace) ApplyWrites(version uint64, level replicated.Level) (cost Cost) {
 	k.writeSet.applyWrites(version)
 	for index := range k.writeSet.Writes {
 		next := &k.writeSet.Writes[index]
 		if next.Kind == WriteDeletePrefix {
 			k.ledger.epoch++
-			k.recordDeletion(next.Key, true, version, level)
+			cost = cost.Add(k.recordDeletion(next.Key, true, version, level))
 		} else if next.Kind == WriteDelete && !next.wasAbsent {
-			k.recordDeletion(next.Key, false, version, level)
+			cost = cost.Add(k.recordDeletion(next.Key, false, version, level))
 		}
 	}
+	return cost
 }
 
 // SkipQuotas replaces ChargeQuotas for writes that only delete.

@@ -41,6 +41,7 @@ func sumGrowth(writes []Write) (sum growth) {
 }
 
 // creditPrefixDeletions returns the exact growth of set, and gives it to the quotas that set touches.
+// Only exact sizes decide whether it is called, so all members count its cost alike.
 func (k *Keyspace) creditPrefixDeletions(set *WriteSet) (net growth) {
 	k.ledger.resetGrowth(func(prefix string) growth {
 		if set.deletedPrefixes.FindPosition(prefix) > 0 {
@@ -51,6 +52,7 @@ func (k *Keyspace) creditPrefixDeletions(set *WriteSet) (net growth) {
 	set.measureNetGrowth(func(name string, isPrefix bool, part growth) {
 		net = net.add(part)
 		if isPrefix {
+			k.AddCost(Cost{ScannedCount: scannedKeysPerSeek})
 			name = name[:len(name)-1] // The quotas within the prefix are credited already.
 		}
 		k.ledger.addGrowth(name, part)
