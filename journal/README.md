@@ -43,6 +43,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Pins that survive a change of parent](shared-pins.md)
 - [Releasing pins](pin-release.md)
 - [History and pins under load](history-budget.md)
+- [Thinning the history: built and reverted](history-thinning.md)
 - [Limits for 160,000 commits a second](scaled-limits.md)
 - [Feature levels, grants and quotas](users-and-quotas.md)
 - [Access begins and ends with its grant](grant-lifetimes.md)
@@ -62,6 +63,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Handoff latency on one machine](handoff-latency.md)
 - [What is left of the handoff at full scale](handoff-designs.md)
 - [The tail at `dense`](dense-tail.md)
+- [A peak on untouched memory](cold-memory.md)
 - [What raised the p99 of `wide` after 0.3.0](wide-tail.md)
 - [The collapse on a new machine, and the tail at 160,000 commits/s](peak-tail.md)
 - [Wakeups: Go's network poller, or something cheaper](wakeups.md)
@@ -193,6 +195,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Release 0.3.0 on one machine](performance-0.3.0.md)
 - [Release 0.4.0 on one machine](performance-0.4.0.md)
 - [Release 0.9.0 on one machine](performance-0.9.0.md)
+- [The figures of 0.10.0 on one machine](performance-0.10.0.md)
 - [What the fixes after release 0.4.0 cost in speed](cost-of-fixes.md)
 - [Runs at full scale](scale.md)
 - [Results of release 0.3.0 at full scale](scale-0.3.0.md)

@@ -124,7 +124,6 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 
 - With the leader's output at 300 kB/s, commits of 1 MB on half the brokers timed out in 4 of 4 runs, against 1 of 4 with 0.8.0. The cause was not traced.
 - One run of the slow-link scenarios ended with "the members did not start", and 80 further starts did not repeat it.
-- In `exchange` on 0.8.0, 62,500 ranks on each broker all failed with `overloaded`, from its memory for requests. [baselines-0.8.0.md](baselines-0.8.0.md) has the command.
 - `test_polled_watch_completes_batch` failed once on a busy machine, and its message was not kept. It passed beside 8, 24 and 56 busy loops on two cores, and in 24 runs with
   random pauses of the nodes. Batches also completed with link delays above the poll's timeout, and with a paused follower. At 56 loops it took 127 s for two deadlines of 60 s and its commits, so the deadline is the first suspect.
   It passed in the previous full run, and in five concurrent runs afterwards. It starts no PMIx helper, so it does not reach the skipped scan of `/proc`. The cause is unknown, and the script is unchanged.
@@ -160,6 +159,10 @@ Models listed these while they tested the release's fixes. They come from readin
 - `recovery-deletes-last-copy-of-commit` once took 17 s under load, as if refused, and not again in 166 runs. `force-recover` at once after two lost disks was refused, because the old leader had not stepped down (seen once).
 - Three members that ran on stale copies, and then got their directories back, still demanded `force-recover` (seen once).
 - A listing whose pin was made through another parent retried until its deadline around the leader's death. Beside costly small commits, most commits of 16 MiB timed out after 15 s (both seen).
+- A relay left a starved follower of five members after over 6 s in 6 of 21 trials, against 1 of 21 before [the changes to its choice](striped-fetches.md) (seen, on a noisy host).
+- A slow but live stripe between members is never dropped, and delays its whole link. With each connection capped, 8,291 calls failed in a run's first second (seen once).
+- An allgather was aborted after members were killed during an upgrade, and a held snapshot expired in a run with five kills of members (each seen once).
+- One commit of 99,000 deep prefix deletions holds the members for a second. A mix of long prefixes and range deletions under 1 GiB gave restarts of 11 s (seen once, before directory records were counted).
 - With three members of 1 GiB on two cores under costly commits, whole processes stalled for 2 s, and a leader stepped down (seen).
 
 **Speed**
