@@ -1,6 +1,7 @@
 """Slow links between nodes."""
 
 import contextlib
+import queue
 import socket
 import threading
 import time
@@ -68,6 +69,29 @@ class RateLimitingProxy:
                 self.limited_bytes += len(data)
                 time.sleep(len(data) / self.bytes_per_second)
         destination.shutdown(socket.SHUT_RDWR)
+
+
+class DelayingProxy:
+    """Delays the bytes to target, or else those from it, by delay_seconds."""
+
+    def __init__(self, target: Node, is_to_target: bool) -> None:
+        self.is_to_target, self.delay_seconds = is_to_target, 0.0
+        self.flag = start_proxy(target, self.copy_stream)
+
+    def copy_stream(self, source: socket.socket, destination: socket.socket, is_to_target: bool) -> None:
+        chunks: queue.SimpleQueue[tuple[float, bytes]] = queue.SimpleQueue()
+        start_thread(self.send_chunks, chunks, destination)
+        while data := source.recv(65536):
+            chunks.put((time.monotonic() + (self.delay_seconds if is_to_target == self.is_to_target else 0), data))
+        chunks.put((0, b""))
+
+    @staticmethod
+    def send_chunks(chunks: queue.SimpleQueue[tuple[float, bytes]], destination: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            for send_time, data in iter(chunks.get, (0, b"")):
+                time.sleep(max(send_time - time.monotonic(), 0))
+                destination.sendall(data)
+            destination.shutdown(socket.SHUT_RDWR)
 
 
 def interpose_proxy(cluster: Cluster, source: Node, target: Node, bytes_per_second: int) -> RateLimitingProxy:
