@@ -169,7 +169,7 @@ The first cluster's old run was its first, and one member had 42% steal time in 
 ## 5. The fixes on 12,100 brokers
 
 126 machines were started and 115 kept, for 16 minutes: 253 core-hours. The nodes are those of "server: copy every commit that waits for a reservation", with five members and 30M keys.
-[where-the-time-goes.md](where-the-time-goes.md) has the job starts and the analysis. No run had a violation.
+[where-the-time-goes-0.9.0.md](where-the-time-goes-0.9.0.md) has the job starts and the analysis. No run had a violation.
 
 | Load | Third run | This run |
 |---|---|---|
@@ -207,7 +207,7 @@ A fixed loop took these machines 1.3 times as long as the fifth run's. Start tim
 ## 7. The release
 
 130 machines were started and 117 kept, for 21 minutes: 327 core-hours. The nodes are those of "flow: bound the age at which a reply leaves the window", in turn with the fifth run's.
-[where-the-time-goes.md](where-the-time-goes.md#the-release) has the starts and the load, and [docs/scale.md](../docs/scale.md#faults) the faults. No run had a violation.
+[where-the-time-goes-0.9.0.md](where-the-time-goes-0.9.0.md#the-release) has the starts and the load, and [docs/scale.md](../docs/scale.md#faults) the faults. No run had a violation.
 
 - **The reads no longer collapsed at the target,** with the bound on the followers' apply backlog: 156,000 commits and 7.8M reads a second. These machines were as fast as the fifth run's, so the sixth run's overload was deeper.
 - **The new nodes failed twice as many calls as the old ones there,** in a run of 25 s against 15, but on 15 machines against 107. The quiet machines had 433 failures against 315,873.
@@ -222,6 +222,6 @@ A fixed loop took these machines 1.3 times as long as the fifth run's. Start tim
 The nine clusters took 1,108 core-hours.
 
 1. The target on members of 16 cores or with learners, and with clients on machines that keep their CPUs.
-2. A start of 1M ranks takes 4 to 6 times its limit. [where-the-time-goes.md](where-the-time-goes.md#what-stands-in-the-way) lists the causes.
+2. A start of 1M ranks takes 4 to 6 times its limit. [where-the-time-goes-0.9.0.md](where-the-time-goes-0.9.0.md#what-stands-in-the-way) lists the causes.
 3. Handovers for latency fell into each build's slowest fence. Whether staying would have been faster was not measured.
 4. Runs of 60 s say nothing about slow changes.

@@ -19,7 +19,7 @@ A program that is not in the repository ran only the reads, on real processes on
 **With few large leaves, the reads compute.** In `exchange` on 16 cores, 11 to 14.6 were busy during them. The leaves' windows held 800 to 3,000 keys, and a fetch took 1 to 15 ms, so they left no core idle that had work.
 The generator's ranks take 1.5 µs a key. A leaf's profile is flat: storing 17%, lookups 9%, the index of fetches 10%, and no function above 7%. Tree lookups are 47% of a member's.
 
-**In the target's shape, they wait for links.** On 12,100 brokers the followers send their 4.3 GB as fast as [plain TCP](where-the-time-goes.md). Page faults were 39% of a leaf's CPU time, and half of them were in the cache's index.
+**In the target's shape, they wait for links.** On 12,100 brokers the followers send their 4.3 GB as fast as [plain TCP](where-the-time-goes-0.9.0.md). Page faults were 39% of a leaf's CPU time, and half of them were in the cache's index.
 
 ## Changes
 
