@@ -9,7 +9,7 @@ One machine cannot answer these: it has neither the members' links nor the 600 c
    The same cluster shows whether 50M keys fit a member's disk, and tries every script before a large cluster depends on it. It raised a question about plain TCP, which five machines answered.
 2. **Why do calls fail at the target, and what does the leader's death cost there?** The failures of 0.9.0 needed 12,100 brokers and a connection for each session.
    Their machines were 60% busy, so this run spreads the same processes over more of them.
-3. **Do larger segments, more connections or fewer relays lift the limit that the second run found?** It was in the members, so clusters of small machines suffice. This question came after that run.
+3. **Do larger segments, more connections or fewer relays lift the limit that the second run found?** It was in the members, so clusters of small machines suffice. This question came from that run, and was written down only after its own.
 4. **What are the release's figures,** beside 0.9.0 on the same machines?
 
 All machines are virtual and on shared hosts. Members have 8 vCPUs and 32 GiB, and their network is a tunnel that runs on those CPUs. Each machine's leaves are under its own relay.
@@ -104,3 +104,29 @@ Machines of 2 vCPUs with a relay and two leaves each, and 2M keys. Each run at t
 
 - **With four connections to each follower, half of the copies save about a tenth of the fence.** The leader then made 300,000 versions a second, and was still 35% idle.
 - The four followers sent 350 to 535 MB/s each in the reads, although they had 7 to 46 children. The leader served reads only in their first second or two.
+
+## 4. The release
+
+170 machines were started and 115 kept, for 33 minutes: 544 core-hours. [where-the-time-goes.md](where-the-time-goes.md) has the starts, the load and the analysis.
+
+| The leader is killed at the target, with 50M keys | A new leader after | Commits of `durability` | A machine's longest, s: median, most | Calls |
+|---|---|---|---|---|
+| With 1M connections, 12 s into the load | 0.6 s | 9,430, none lost | 4.0, 17.6 | They failed before and after: 106,000 commits and 5.7M reads a second over 25 s |
+| With pipelines, after 300 s | 0.6 s | 9,315, none lost | 2.9, 36.5 | They failed before and after. Handoff p50 went from 0.8 s to between 1.1 and 1.6 s |
+
+The store was overloaded before both deaths, so they show that no write is lost, and not what a death costs. The killed member served again 31 s after its restart. The load of 50M keys took 116 s.
+
+- **Mistake: the clients had no headroom.** The plan was to get it by keeping the 110 quietest machines, since 160 relays had seemed to cost the members more than 110. But all machines of this cluster lacked AVX-512, which no earlier cluster's did,
+  and they were 65% busy at three quarters of the target. A second probe two minutes after the first gave about a fifth of the kept machines 25% or more.
+  More machines need relays on machines of their own, which [cluster.sh](../test/scale/cluster.sh) supports and no run tried.
+- **Mistake:** the sampler missed the ranks' processes here and in the earlier runs, because `$BIN` held symbolic links.
+- Each generator checked the bytes of every value. Versions were compared between generators for the hot keys, and for 1 in 32 of the large job's keys.
+
+## Open
+
+The seven clusters took 898 core-hours.
+
+1. The collapse of the reads when the brokers' machines are saturated, and the leaves' moves in it.
+2. The target at full size has never run without a failure. With 56 and 110 relays and cheap clients it did, for 40 and 17 s, on two of the three clusters of small machines that tried it.
+3. The leader's death at the target has not run on a cluster with spare capacity since the fix of the commit windows.
+4. Power losses and the restart of all brokers were not repeated.

@@ -1,134 +1,98 @@
 # Where the time goes on 12,100 brokers
 
-The main job is the start of 1M ranks with `Fence`, and `jobs` at the `exascale` rates. [scale-0.9.0.md](scale-0.9.0.md) has the runs' history and faults.
+The main job is the start of 1M ranks with `Fence`, and `jobs` at the `exascale` rates. [scale-0.10.0.md](scale-0.10.0.md) has the other runs, and [where-the-time-goes-0.9.0.md](where-the-time-goes-0.9.0.md) the method and the previous analysis.
 
-**The size is full except for the keys:** 12,100 broker processes and 1M connections, but 30M keys of 200M, since the largest machine had 8 vCPUs and 32 GiB.
-Five such machines were members. Each of 110 others ran a relay, 109 leaves and their clients. They share hosts, and their network is a tunnel that uses their own CPUs.
-
-## Method
-
-- The generator records when each leaf's 83 ranks finished each step. A leaf stands for one node of a real cluster, so *half, 90% and last* count the 11,990 leaves.
-- [sample](../test/scale/sample) reads each machine's `/proc/stat`, link and disk counters, and every thread's `schedstat` four times a second, and the nodes' metrics and sockets once or twice. It costs 0.5% of a machine.
-- [shares.py](../test/scale/shares.py) turns those into the shares below. *Network* is the busy time outside the sampled processes, which is mostly the tunnel. A node's own system calls count as its computing.
-  `/proc/stat` counts ticks and `schedstat` nanoseconds, so that difference is wrong by a few points, and by about ten at 50% steal time.
-- [links](../test/scale/links) sends a job start's bytes over plain TCP between the same machines.
+There were 12,100 broker processes and 1M connections. Five machines of 8 vCPUs and 32 GiB were members, and each of 110 others ran a relay, its 109 leaves and their clients. They share hosts, and their network is a tunnel that uses their own CPUs.
+**These machines were of an older CPU type than most in the other runs,** so compare only the rows of this page. *New* is "journal: trace the stall of a peak on untouched memory", and *old* is 0.9.0. Both had the new generator.
+No answer was wrong. **None of the goals for this size was met.**
 
 ## The limit
 
 | Term | Count | Least time |
 |---|---|---|
-| The addresses reach the leader | 300 MB, which took `links` 1.0 s. Replication can overlap it | 1.0 s |
-| The ranks' peers leave the members | 16M keys of 270 B, which relays hardly share. 650 MB/s was the most that any member sent in a second, and there are five | 1.3 s |
-| **A start** | | **2.3 s** |
-| The same if the leader sends all four copies, and only followers serve reads | 1.3 GB from one link, and then 4.3 GB from four | 3.6 s |
-| **Commits of `jobs`** | Four copies of 420 B through the leader's 650 MB/s | **390,000 a second** |
-| **A handoff** | By rack, three round trips of 2 ms and a sync | **6.5 ms** |
+| The addresses reach the leader | 300 MB over plain TCP, with [`links`](../test/scale/links) | 1.1 s |
+| Each member builds the tree | The hashes of a rank take 2.1 µs, and the tunnel leaves 6 vCPUs. This can overlap the upload | 0.35 s |
+| The ranks' peers leave the members | 4.3 GB from five members, with `links` | 1.5 s |
+| **A start** | The upload and the reads; 2.9 s if the builds do not overlap | **2.6 s** |
+| The same if the leader sends all four copies | They took `links` 2.2 s | 3.7 s |
+| **Commits of `jobs`** | Four copies of 420 B, at the 535 MB/s of that transfer | **320,000 a second** |
+| **A handoff** | Three round trips of 2 ms and a sync | **6.5 ms** |
 
-On the release's cluster, `links` needed 0.9 s for the upload, 2.3 s for the leader's four copies, and 1.7 s for the 4.3 GB from four members. On the earlier one the last took 4.5 s, since the slowest member sets that time.
+## The start
 
-## The release
+Each pair of starts had a new store, in this order, beside 10,000 commits and 100,000 reads a second. Cells are the seconds until half of the 11,990 leaves, 90% and all had finished. No call failed, and a deletion took 0.01 to 0.02 s.
 
-*New* is "flow: bound the age at which a reply leaves the window", and *old* is the next section's nodes. They ran in this order on one cluster, by rack, with ranks at idle priority. Each start had a new store, of 2M keys but for the last one's 30M.
-Cells are the seconds until half of the leaves, 90% and all had finished. No call failed, and each deletion took 0.01 to 0.02 s.
+| Nodes, keys | First calls | Released | Peers read | Wide read | Times the limit, at 90% | Other jobs' handoff p50, p99, ms | `hops` |
+|---|---|---|---|---|---|---|---|
+| Old, 2M | 1.1, 1.7, 5.3 | 7.7, 7.9, 8.9 | 11.9, 12.8, 17.3 | 12.8, 14.4, 21.9 | 5.5 | 48, 467 | 28, 167 |
+| | 0.9, 1.4, 3.6 | 7.2, 7.3, 7.7 | 11.5, 12.6, 18.3 | 12.0, 13.4, 20.2 | 5.2 | | |
+| **New, 2M** | 0.9, 1.7, 3.8 | 7.0, 7.1, 7.5 | 10.3, 11.2, 15.0 | **11.1, 12.9, 16.0** | 5.0 | 52, 365 | 24, 110 |
+| With a handover | 0.9, 1.3, 4.2 | 7.7, 7.9, 8.1 | 11.1, 11.8, 14.0 | **11.3, 12.4, 15.0** | 4.8 | | |
+| Old, 2M, with a handover | 0.9, 2.1, 5.8 | 11.4, 11.5, 12.2 | 15.2, 16.6, 24.8 | 15.8, 17.7, 27.8 | 6.8 | 53, 522 | 23, 186 |
+| | 0.9, 1.6, 4.4 | 7.5, 7.6, 8.4 | 11.3, 12.4, 19.7 | 11.5, 13.1, 20.8 | 5.0 | | |
+| **New, 2M** | 0.9, 1.5, 2.8 | 8.1, 8.3, 8.6 | 10.7, 11.4, 13.9 | **10.9, 12.0, 14.8** | 4.6 | 58, 346 | 19, 96 |
+| | 0.8, 1.1, 3.3 | 5.9, 6.0, 6.5 | 8.9, 9.6, 12.8 | **9.3, 10.3, 14.4** | 4.0 | | |
+| **New, 50M** | 0.9, 1.6, 4.4 | 8.3, 8.4, 8.7 | 10.7, 11.6, 14.2 | **11.0, 12.3, 17.3** | 4.7 | 47, 383 | 18, 96 |
+| With a handover | 0.8, 1.6, 4.5 | 11.5, 11.6, 12.2 | 14.8, 15.5, 19.7 | **15.3, 16.6, 21.7** | 6.4 | | |
 
-| Nodes | First calls | Fence complete | Released | Peers read | Wide read | Times the limit, at 90% | A rank's fence p50, p99, s | Its read | Other jobs' handoff, ms |
-|---|---|---|---|---|---|---|---|---|---|
-| Old | 0.8, 1.7, 4.0 | 6.0, 6.2, 7.4 | 6.1, 6.2, 10.5 | 10.2, 11.7, 18.2 | 11.4, 13.6, 25.5 | 5.9 | 6.1, 6.8 | 2.6, 7.4 | 34, 565 |
-| **New** | 0.3, 0.6, 2.1 | 4.8, 4.9, 5.4 | 4.8, 4.9, 5.5 | 7.8, 9.1, 14.1 | **8.4, 10.7, 15.6** | 4.6 | 4.8, 5.2 | 1.8, 5.4 | 40, 418 |
-| Old | 0.1, 0.4, 2.5 | 4.7, 4.8, 5.3 | 4.7, 4.9, 5.3 | 8.2, 9.8, 17.4 | 9.4, 11.6, 22.2 | 5.0 | 4.7, 5.1 | 1.7, 6.2 | 22, 619 |
-| **New** | 0.6, 1.0, 3.5 | 5.0, 5.1, 6.3 | 5.0, 5.1, 6.3 | 7.7, 9.1, 14.7 | **8.1, 9.7, 15.6** | 4.2 | 5.0, 5.5 | 1.7, 5.0 | 35, 363 |
-| Old, with two handovers | 0.4, 0.7, 1.5 | 12.7, 12.8, 13.3 | 12.8, 12.9, 13.3 | 16.2, 17.4, 22.0 | 17.1, 18.6, 23.9 | 8.1 | 12.8, 13.1 | 1.8, 5.4 | 57, 371 |
-| **New,** with one | 0.2, 0.5, 4.5 | 8.5, 8.7, 9.3 | 8.6, 8.7, 9.4 | 11.9, 13.4, 27.0 | **12.0, 14.1, 28.4** | 6.1 | 8.6, 9.0 | 2.2, 6.7 | 31, 492 |
+With 2M keys, the reads after the release took 3.7 to 5.8 s until 90%, against 5.5 to 6.5, and the long tail 2.6 to 4.1 s, against 6.8 to 10.1. **The fence is no faster.**
+Other jobs' p99 fell by a quarter, but so did that of `hops`, of which it is 3.3 to 4.0 times, against 2.8.
 
-Each new start reached 90% sooner than the old one before it, by 1.9 to 4.5 s. The best fence is no faster than the old best, and the hosts' noise is as large as these gains.
+## `jobs`
 
-| `jobs` | Commits, reads a second | Handoff p50, p99, ms | Commit | Read | Failed calls, with the warm-up | Machines with any |
-|---|---|---|---|---|---|---|
-| New, 50% of the target, 60 s | 80,000, 4.0M | 45, 786 | 31, 684 | 4.2, 373 | 2,222 | 1 |
-| New, 75%, 60 s | 120,000, 6.0M | 70, 3,015 | 41, 2,294 | 9.2, 8,651 | 445,442 | 6 |
-| **New, 100%, 25 s** | **156,000, 7.8M** | 408, 8,126 | 226, 7,209 | 23, failed | 1,210,666 | 15 |
-| Old, 100%, 15 s, 2M keys | 135,000, 7.8M | 999, failed | 651, failed | 35, 9,568 | 592,030 | 107 |
+| Nodes, keys, share of the target, seconds | Commits, reads a second | Handoff p50, p99, ms | Commit | Read | `hops` | Failed calls, with the warm-up | Machines with any |
+|---|---|---|---|---|---|---|---|
+| New, 2M, 100%, 20 | 141,000, 6.1M | 3,670, failed | | 791, failed | 37, 209 | 4.6M | 110 |
+| Old, 2M, 100%, 20 | 130,000, 4.8M | 4,588, failed | | 3,211, failed | 41, 231 | 10.5M | 107 |
+| New, 50M, 75%, 60 | 117,000, 5.9M | 86, 3,195 | 47, 2,376 | 15, 8,290 | 32, 230 | 643,672 | 31 |
+| **New, 50M, 100%, 300** | **110,000, 1.8M** | Failed | 5,308, failed | Failed | 25, 140 | **370M** | 110 |
+| New, 50M, 50%, 60, right after that | 80,000, 4.0M | 43, 241 | 29, 446 | 3.5, 84 | 27, 100 | **0** | 0 |
+| New, 50M, 100%, 335, with pipelines on four leaves of each machine | 130,000, 7.8M | 786, failed | 520, failed | 1.8, failed | 30, 131 | 25.7M | 102 |
 
-That is 40% of the limit for commits. At 100%, the machines' own handoff p50 was 311 ms on the median one, 1,753 at 90% and 4,489 on the last.
+The last row leaves the clients' machines half idle, so it measures the members. Its leader was killed after 300 s.
 
-Percent of the machines' CPU time, in the first new start and at 100%. On members, the clients' share is that of `hops`.
+## Where the machines' time went
+
+Percent of their CPU time, in the start that was released after 8.3 s and in `jobs` with 50M keys. The sampler did not recognize the ranks' processes, so in the start they count as the brokers' network.
 
 | Phase | Machines | Store | Clients | Network | Disk | Steal | Idle | Store's threads in a run queue | Sent, MB/s |
 |---|---|---|---|---|---|---|---|---|---|
-| Until 90% were released | Leader | 37 | 3 | 21 | 1 | 7 | 30 | 2.5 | 276 |
-| | Followers | 30 | 3 | 16 | 1 | 11 | 38 | 1.6 | 47 |
-| | Brokers | 11 | 8 | 2 | 0 | 14 | 67 | 2.2 | 1 |
-| Until 90% had read | Leader | 17 | 3 | 18 | 2 | 5 | 54 | 0.6 | 44 |
-| | Followers | 21 | 3 | 17 | 1 | 13 | 43 | 1.0 | 193 |
-| | Brokers | 25 | 14 | 5 | 0 | 15 | 41 | 4.6 | 9 |
-| From the release to their end | The first 99 of those | 36 | 19 | 7 | 0 | 12 | 26 | 5.0 | 10 |
-| | The last 11 | 28 | 16 | 0 | 0 | **46** | 12 | 12.7 | 3 |
-| `jobs` | Leader | 42 | 3 | 18 | 1 | 7 | 28 | 2.6 | 267 |
-| | Followers | 44 | 3 | 17 | 1 | 7 | 27 | 2.7 | 146 |
-| | Brokers | 32 | 18 | 10 | 0 | 16 | 23 | 15.8 | 7 |
+| Until 90% were released | Leader | 35 | 1 | 22 | 2 | 4 | 35 | 1.7 | 178 |
+| | Followers | 27 | 1 | 16 | 1 | 1 | 53 | 0.6 | 33 |
+| | Brokers | 13 | 3 | 8 | 0 | 7 | 69 | 1.4 | 1 |
+| Until 90% had read | Leader | 18 | 1 | 17 | 2 | 3 | 57 | 0.5 | 40 |
+| | Followers | 30 | 1 | 19 | 1 | 1 | 47 | 0.5 | 280 |
+| | Brokers | 33 | 3 | 21 | 0 | 8 | 35 | 4.5 | 7 |
+| From the release to their end | The first 99 of those | 38 | 3 | 25 | 0 | 5 | 28 | 4.8 | 8 |
+| | The last 11 | 34 | 3 | 17 | 0 | **28** | 18 | 7.6 | 3 |
+| `jobs` at 50% | Leader | 35 | 1 | 18 | 1 | 0 | 44 | 1.0 | 144 |
+| | Brokers | 27 | 17 | 11 | 0 | 6 | 39 | 4.8 | 3 |
+| At 100% | Followers | 41 | 1 | 17 | 2 | 2 | 37 | 1.1 | 126 |
+| | Brokers | 41 | 28 | 14 | 0 | 4 | 13 | **44** | 6 |
+| At 100%, with pipelines | Leader | 42 | 1 | 21 | 2 | 0 | 34 | 1.2 | 228 |
+| | Followers | 47 | 1 | 21 | 1 | 2 | 27 | 1.8 | 100 |
+| | Brokers | 20 | 14 | 4 | 0 | 6 | 54 | 0.4 | 4 |
 
 What the idle machines waited for, as the mean milliseconds of the requests that entered each stage:
 
 | Requests | Leaf's window | Relay's window | From the relay to the reply | In the member |
 |---|---|---|---|---|
-| Commits until the release | | 822 | 61 | Admission 45, replication 20, apply 12, sync 2 |
-| Reads after it | 1,229 | 149 | 40 | |
-| Commits of `jobs` at 100% | | 228, for a seventh | 129 | Replication 71, apply 29, sync 2 |
+| Commits until the release | | 995 | 115 | Admission 149, replication 29, apply 14, sync 2 |
+| Reads after it | 1,162 | 123 | 41 | |
+| Reads of `jobs` at 100% | 1,765 | 2,152 | 2,123 | |
+| Commits at 100%, with pipelines | | | | Replication 334, apply 92, sync 1 |
 
-### What stands in the way
+## What stands in the way
 
-1. **The fence takes twice the time of the leader's four copies.** At its peak the leader made 250,000 versions and sent 320 MB/s, where plain TCP sent 550. Its 8 vCPUs were 30% idle, but 2.5 threads waited for one on average.
-   A leader with 28% steal time needed 8.6 s. Fewer bytes for each rank, or followers that forward to each other, would lower the limit itself.
-2. **The reads are bound by two followers' links, and then by the brokers' machines.** In the first new start two followers sent 500 to 630 MB/s for 2 s, while one sent 130 and the leader almost nothing.
-   From then on, 109 leaves and their ranks shared 8 vCPUs, which a real cluster does not do.
-3. **The long tail is slower machines.** In the three new starts the last 11 had 46, 47 and 53% steal time, and the others 7 to 12%. Their share of the work is the same, and their ranks cannot be moved.
-   At 50 and 75%, every machine with a failed call of `jobs` had over 40%.
-4. **At the target the members wait for CPUs,** with 3.5 cores of their own, 1.4 for the tunnel and 2.7 threads in the run queue. Replication takes 71 ms there, against 14 at 75%. Larger members or learners were not measured.
-5. **The ranks' priority is a small part.** In the next section's runs, normal priority shortened the first calls by 0.4 to 1.2 s, and the reads by at most 0.3 s.
-
-## Before the changes that this analysis caused
-
-The nodes are those of "server: copy every commit that waits for a reservation". Six starts ran beside 10,000 commits and 100,000 reads a second. Times are seconds from the start.
-
-| Tree, ranks' priority | First calls | Fence complete | Released | Peers read | Wide read | Times the limit, at 90% |
-|---|---|---|---|---|---|---|
-| By rack, normal | 0.2, 0.4, 0.9 | 5.7, 5.8, 6.3 | 5.8, 5.8, 6.4 | 8.2, 9.3, 13.7 | **8.3, 9.5, 14.3** | 4.2 |
-| By rack, idle | 0.6, 1.1, 2.1 | 8.4, 8.5, 8.7 | 8.4, 8.5, 8.7 | 11.0, 12.0, 14.1 | 11.2, 12.4, 14.4 | 5.4 |
-| Spread, idle | 0.7, 1.3, 2.3 | 5.5, 5.6, 6.0 | 5.5, 5.6, 6.0 | 8.2, 9.1, 10.4 | 8.4, 9.5, 10.8 | 4.1 |
-| By rack, normal, **with a collision** | 0.3, 0.5, 1.8 | 5.6, 5.7, 6.1 | 5.7, 5.7, 6.1 | 11.2, 22.0, 40.4 | 33.2, 45.2, 56.9 | 20 |
-| By rack, idle, with it | 0.4, 0.8, 3.1 | 6.8, 6.9, 7.6 | 6.8, 7.0, 7.6 | 11.6, 27.3, 44.0 | 44.4, timed out at 60 | |
-| Spread, idle, with it | 1.0, 1.5, 3.1 | 6.1, 6.2, 6.9 | 6.1, 6.3, 7.1 | 13.4, 32.5, 54.6 | 43.1, timed out at 60 | |
-
-The deletion is one call, which took 0.01 s in the first row's run.
-
-| `jobs`, by rack | Commits, reads a second | Handoff p50, p99, ms | Commit | Read | Failed calls, with the warm-up |
-|---|---|---|---|---|---|
-| 25% of the target, 60 s | 40,000, 2.0M | 27, 245 | 18, 293 | 2.5, 89 | 0 |
-| 50%, 15 s | 81,000, 4.0M | 37, 799 | 28, 602 | 4.6, 371 | 0 |
-| 75%, 15 s | 119,000, 6.0M | 183, 2,540 | 87, 1,982 | 12, 3,670 | 6,148 |
-| 100%, 20 s | 151,000, 7.9M | 401, failed | 264, failed | 24, 6,193 | 148,617 |
-
-Percent of the machines' CPU time, in the first row's start and at 100%:
-
-| Phase | Machines | Store | Clients | Network | Disk | Steal | Idle | Store's threads in a run queue | Sent, MB/s |
-|---|---|---|---|---|---|---|---|---|---|
-| Until 90% were released | Leader | 39 | | 19 | 1 | 1 | 37 | 1.6 | 244 |
-| | Followers | 35 | | 14 | 1 | 4 | 45 | 1.2 | 33 |
-| | Brokers | 9 | 7 | 4 | 0 | 12 | 69 | 7.6 | 1 |
-| Until 90% had read | Leader | 19 | | 16 | 2 | 1 | 61 | 0.3 | 24 |
-| | Followers | 28 | | 17 | 1 | 10 | 42 | 0.9 | 290 |
-| | Brokers | 29 | 11 | 7 | 0 | 14 | 38 | 7.5 | 27 |
-| From the release to their end | The last 11 of those | 29 | 11 | 0 | 0 | **49** | 13 | 20.5 | 7 |
-| `jobs` | Leader | 51 | | 20 | 1 | 3 | 24 | 2.3 | 269 |
-| | Followers | 45 | | 15 | 1 | 10 | 28 | 2.2 | 145 |
-| | Brokers | 32 | 18 | 11 | 0 | 14 | 24 | 14.1 | 7 |
-
-1. **The fence waited for the relays' commit windows.** A merged commit that queued there waited 0.8 s on average, and then 25 ms for the leader. The leader made 170,000 to 240,000 versions a second with no thread saturated; tree builds were 46% of its profile.
-2. **The reads waited for the followers' links,** which sent 360 to 650 MB/s each at the peak, while the leader's carried no reads. A read that queued waited 1.2 s in its leaf's window, and a relay's fetch 0.2 s in its window and 37 ms for a member.
-3. **The last machines were slower machines.** The last seven had 48 to 62% steal time, and their relays fetched fewer keys than the median one. The spread tree has a shorter tail, since leaves leave a slow relay.
-4. **Two keys with one fingerprint made a start 4 to 6 times as long.** They were both in the wide read, and evicted each other from every cache. No lookup found all keys, so each leaf fetched all 10,000 again, and its relay did so for each leaf.
-   The members sent 270M keys in place of 17M. With 32 bits, 1.2% of such reads have a pair. This store's first job name had one, which computing the hashes confirmed.
-   *Wrong guess:* that the first start of each run was slow because something was cold.
-5. **At the target, commits waited for replication:** 167 ms in that stage, against 9 at half the rate, and then 0.8 s in the relays' windows. Each follower had 10 to 15 MB in flight. Only 1.1 MB of it was in the leader's socket and
-   0.1 MB in the follower's, whose sync took 2 ms, so the rest was in the leader's output queue. One connection carried 65 MB/s, with a congestion window of about 1.6 MB and a round trip of 14 ms.
-6. **Relays moved in herds.** At the target they changed parents 505 times in 20 s, against 17 times in 15 s at half of it. One follower often had over 60 of the 110.
+1. **The leader's network bounds the fence and the commits.** Among the small packets of 110 relays it sent 150 to 290 MB/s, where plain TCP sent 535. Its tunnel never used much over two cores, and a third of its CPU time was idle.
+   Builds took 2.3 and 4.6 µs a rank in two earlier profiles, and are not the bound. Four connections to each follower did not shorten the fence here. With them, [half of the copies](scale-0.10.0.md#starts-and-three-members-again) saved only a tenth, so fewer copies alone would not reach the goal.
+   **Not explained:** this cluster's leader made 150,000 commits a second for 12 s with 2M keys, but 133,000 for five minutes with 50M and a backlog.
+2. **The target saturates the clients' machines, and the reads then collapse.** They fell to 22% of the offered rate within a minute, and stayed there while the members were a third idle.
+   A machine's leaves took 2.9 cores and its generator 2.2, while its relay got 0.4, less than at half the load. Leaves changed parents 657,000 times in ten minutes that were mostly this run, and each change is a TLS handshake.
+   Which of the moves and the retries keeps the collapse going was not measured, nor whether 0.9.0 collapses as far. A real relay does not share 8 vCPUs with 109 nodes, but **a completed rate that falls under overload is a bug, and is open.**
+3. **At 75%, the failures follow steal time, but not only.** Twelve machines with over 40% in some 10 s had 93% of them, mostly reads that the generator started late. Three of the 57 with under 20% had 2,022.
+   Leaves also move to other machines' relays, which may carry a slow machine's delay to them. That was not traced.
+4. **Each build's slowest fence had a handover for latency.** In the new build's, the successor then made only 10,000 versions a second for 3 s before the release. There were 24 handovers in 17 minutes, although the members mostly had under 5% steal time.
+5. **The reads of a start are even over the followers,** at 385 to 436 MB/s each, but the leader served under 3% of them. They last about 3 s there, and the rest is the brokers' machines, where 109 leaves each read 12,000 addresses.
+   In `jobs` at 100% with 2M keys, one follower still served 1.7M keys a second and another 0.2M.
+6. **The long tail is slower machines.** In the six new starts the last 11 had 15 to 35% steal time, and the others 5 or 6%. Their share of the work is the same, and their ranks cannot be moved.
