@@ -203,4 +203,5 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Runs on many machines for 0.9.0](scale-0.9.0.md)
 - [Runs on many machines for 0.10.0](scale-0.10.0.md)
 - [Where the time goes on 12,100 brokers](where-the-time-goes.md)
+- [Where the time went in 0.9.0](where-the-time-goes-0.9.0.md)
 - [The commit path against 0.8.0, Valkey and etcd](commit-path-figures.md)

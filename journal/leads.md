@@ -169,6 +169,7 @@ Models listed these while they tested the release's fixes. They come from readin
 
 - A leader whose links are full hands over because "another member answers sooner": 6 times in 3.5 minutes at the target, and within fences. One handover chose a follower with 17 to 44% of steal time (seen).
 - With three members, a fence of 1M ranks makes only 300,000 ranks a second, at 183 MB/s and with 35% of the leader idle. The leader stops serving a start's reads after a second (seen).
+- At full size, a handover stalled a fence for 3 s, one follower served 1.7M keys a second and another 0.2M, and 2,022 calls failed on three quiet machines at 75% of the target ([seen](where-the-time-goes.md#what-stands-in-the-way)).
 - A shortage of 20% falls on a few relays. A window that adopts a stall as its base latency may keep it while the store has a backlog.
 - Other jobs' p99 in a burst of puts through one relay rose from 258 to 338 ms with the [changes to the windows](overload-0.10.0.md), in overlapping ranges (seen).
 - Brokers have batches of 20 to 50 ms while 12,500 fences reach each. A pipeline whose log index is stale runs each `Fence` in a goroutine until the refresh arrives (seen).
