@@ -102,7 +102,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Flow control with real processes on one machine](heavy-users.md)
 - [Workloads for slow machines and heavy users](slow-machine-workloads.md)
 - [Safety check of flow control](flow-safety.md)
-- [One user's small commits](fair-share.md)
+- [One user's small commits](fair-share.md), and [reservations of a rate](rate-reservations.md)
 - [Saturating in place of collapsing](overload.md)
 - [Past the capacity, and starved commit windows](overload-0.10.0.md)
 - [Spreading reads over the members](striped-fetches.md)

@@ -68,7 +68,7 @@ func TestCommitKeepsItsBodyUntilItsReservation(t *testing.T) {
 		w.Run(time.Second)
 		c := w.connect("leaf")
 		// After this refusal, the commits of the client, which has full access, wait for reservations.
-		w.sendCommitsFor(time.Millisecond, c, member, kv.Errorf(kv.CodeOverloaded, "one user's rate"))
+		w.sendCommitsFor(time.Millisecond, c, member, kv.Errorf(kv.CodeOverloaded, "user 0 is limited to 5000 commits a second"))
 		operation := kv.Operation{Kind: kv.OperationPut, Key: "key", Value: bytes.Repeat([]byte{'v'}, valueBytes)}
 		commit := buildCommit(wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{operation}}})
 		member.commitBodies = nil
@@ -97,8 +97,7 @@ func countLimitedCommits(t *testing.T, rate uint32, timeouts []time.Duration, pa
 	for index := range timeouts {
 		name := fmt.Sprint("leaf", index)
 		w.startBroker(name, broker.Config{}, "relay")
-		c := w.dial(name, event.Peer{Role: event.RoleLocal, UID: testUser})
-		c.conn.Send(c.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
+		c := w.dialAsUser(name, testUser)
 		callers = append(callers, &caller{testClient: c})
 	}
 	for index, c := range callers {

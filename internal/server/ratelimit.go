@@ -3,6 +3,7 @@ package server
 import (
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,20 +34,41 @@ type rateLimiter struct {
 
 func computeInterval(grant kv.Grant) time.Duration { return time.Second / time.Duration(grant.Rate) }
 
-// listLimitedGrants returns the user's grants with a Rate that enclose a key that visitKeys passes.
-func listLimitedGrants(policy *kv.Policy, user uint32, visitKeys func(visit func(key string))) (limited []kv.Grant) {
-	if user == 0 || !policy.HasRates() {
+// rateUnit is in the message of each refusal by a rate, in release 0.9.0 too. Other causes have the same code.
+const rateUnit = " commits a second"
+
+func isRateRefusal(err *kv.Error) bool {
+	return err.Code == kv.CodeOverloaded && strings.Contains(err.Message, rateUnit)
+}
+
+// rateCharge is what a commit counts against the Rate of a grant.
+type rateCharge struct {
+	grant     kv.Grant
+	callCount int
+}
+
+// listRateCharges counts each part of a merged commit only against the grants under which that part writes.
+func listRateCharges(policy *kv.Policy, body []byte, load wire.CommitLoad) (charges []rateCharge) {
+	if load.User == 0 || !policy.HasRates() {
 		return nil
 	}
-	access := policy.GetAccess(user)
-	visitKeys(func(key string) {
-		for grant := range access.FindEnclosingGrants(key) {
-			if grant.Rate != 0 && !slices.Contains(limited, grant) {
-				limited = append(limited, grant)
-			}
+	access := policy.GetAccess(load.User)
+	if !load.IsFence {
+		for _, grant := range listWrittenGrants(access, body, true) {
+			charges = append(charges, rateCharge{grant, load.CallCount})
 		}
-	})
-	return limited
+		return charges
+	}
+	var grants []kv.Grant
+	wire.VisitParts(wire.PeekParts(body), func(part []byte) { grants = append(grants, listWrittenGrants(access, part, true)...) })
+	slices.SortFunc(grants, comparePrefixes)
+	for index, grant := range grants {
+		if index == 0 || grant != grants[index-1] {
+			charges = append(charges, rateCharge{grant: grant})
+		}
+		charges[len(charges)-1].callCount++
+	}
+	return charges
 }
 
 // admitCommit counts a commit, or returns its refusal. If isSampled, the caller passes its latency to observeLatency.
@@ -55,11 +77,11 @@ func (l *rateLimiter) admitCommit(policy *kv.Policy, body []byte, now time.Durat
 		return false, nil // All commits are of one user.
 	}
 	load := wire.MeasureCommit(body)
-	limited := listLimitedGrants(policy, load.User, func(visit func(string)) { wire.VisitWrittenKeys(body, visit) })
+	charges := listRateCharges(policy, body, load)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, grant := range limited {
-		if err := checkGrantRate(grant, l.openLimit(grant, now), load, now); err != nil {
+	for _, charge := range charges {
+		if err := charge.checkRate(l.openLimit(charge.grant, now), load.IsFence, now); err != nil {
 			return false, err
 		}
 	}
@@ -67,28 +89,28 @@ func (l *rateLimiter) admitCommit(policy *kv.Policy, body []byte, now time.Durat
 	if len(body) <= wire.MaxSmallCommitBytes && !load.IsFence {
 		if limit, interval := l.share.FindLimit(load.User, now); limit != nil && (!load.IsOccasional || !l.share.ExemptCommit(load.User)) {
 			if !limit.CanAdmit(1, interval, now) {
-				return false, kv.Errorf(kv.CodeOverloaded, "user %d is limited to %d commits a second while more would delay other users", load.User, time.Second/interval)
+				return false, kv.Errorf(kv.CodeOverloaded, "user %d is limited to %d"+rateUnit+" while more would delay other users", load.User, time.Second/interval)
 			}
 			limit.Admit(1, interval, now)
 		}
 		isSampled = l.share.CountCommit(load.User, now)
 	}
-	for _, grant := range limited {
-		l.openLimit(grant, now).Admit(load.CallCount, computeInterval(grant), now)
+	for _, charge := range charges {
+		l.openLimit(charge.grant, now).Admit(charge.callCount, computeInterval(charge.grant), now)
 	}
 	return isSampled, nil
 }
 
-func checkGrantRate(grant kv.Grant, limit *flow.RateLimit, load wire.CommitLoad, now time.Duration) error {
-	interval, neededCount := computeInterval(grant), 1
-	if load.IsFence {
-		neededCount = load.CallCount // Its parts can wait separately.
-	} else if maxCount := 1 + int(flow.RateBurst/interval); load.CallCount > maxCount {
+func (c rateCharge) checkRate(limit *flow.RateLimit, isFence bool, now time.Duration) error {
+	grant, interval, neededCount := c.grant, computeInterval(c.grant), 1
+	if isFence {
+		neededCount = c.callCount // Its parts can wait separately.
+	} else if maxCount := flow.ComputeBurstCount(interval); c.callCount > maxCount {
 		// The Redis gateway splits its commands on this code, so none waits for the debt of many.
-		return kv.Errorf(kv.CodeTooLarge, "the commit merges %d commands, and the rate of user %d for prefix %q allows %d", load.CallCount, grant.User, grant.Prefix, maxCount)
+		return kv.Errorf(kv.CodeTooLarge, "the commit merges %d commands, and the rate of user %d for prefix %q allows %d", c.callCount, grant.User, grant.Prefix, maxCount)
 	}
 	if !limit.CanAdmit(neededCount, interval, now) {
-		return kv.Errorf(kv.CodeOverloaded, "the grant of user %d for prefix %q has a rate limit of %d commits a second", grant.User, grant.Prefix, grant.Rate)
+		return kv.Errorf(kv.CodeOverloaded, "the grant of user %d for prefix %q has a rate limit of %d"+rateUnit, grant.User, grant.Prefix, grant.Rate)
 	}
 	return nil
 }
@@ -116,11 +138,14 @@ func (l *rateLimiter) observeLatency(latency time.Duration) {
 
 // reserveCommits schedules commits by the lowest of their limits, once all of those admit one.
 func (l *rateLimiter) reserveCommits(policy *kv.Policy, message *wire.Reserve, now time.Duration) *wire.ReserveReply {
-	limited := listLimitedGrants(policy, message.User, func(visit func(string)) {
+	written := grantSet{needsRate: true}
+	if message.User != 0 && policy.HasRates() {
+		access := policy.GetAccess(message.User)
 		for _, prefix := range message.Prefixes {
-			visit(prefix)
+			written.addGrants(access.FindEnclosingGrants(prefix))
 		}
-	})
+	}
+	limited := written.listGrants()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var lowest *flow.RateLimit

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -45,6 +44,8 @@ type rateTable struct {
 	endTimes   map[rateClass]time.Duration
 	queues     map[rateQueueKey]*rateQueue
 	queueBytes int
+	// userBytes divides queueBytes among the users that have waiting commits.
+	userBytes map[uint32]int
 }
 
 // rateClass separates a user's occasional commits and fences, which the default limit exempts, from its streams.
@@ -67,11 +68,11 @@ type rateQueueKey struct {
 //
 // Invariant: it is in rateTable.queues exactly while its timer runs or its wire.Reserve is open.
 type rateQueue struct {
-	table                *rateTable
-	key                  rateQueueKey
-	prefixes             []string  // wire.Reserve.Prefixes
-	commits              list.List // of *queuedCommit
-	callCount, byteCount int
+	table     *rateTable
+	key       rateQueueKey
+	prefixes  []string  // wire.Reserve.Prefixes
+	commits   list.List // of *queuedCommit
+	callCount int
 	// demandEndTime is the latest time at which the queue is expected to have a commit to send.
 	startTime, demandEndTime time.Duration
 	timer                    event.Timer
@@ -79,6 +80,8 @@ type rateQueue struct {
 	current, next          reservation
 	isRequestOpen          bool
 	requestTime, roundTrip time.Duration
+	// interval is that of the last reservation, or zero.
+	interval time.Duration
 }
 
 // reservation lets count calls be sent, interval apart, from sendTime on.
@@ -110,6 +113,7 @@ func newRateTable(loop event.Loop, head *Head, backend Backend, limiter *rateLim
 	reserver, _ := backend.(RateReserver)
 	return &rateTable{
 		loop: loop, head: head, reserver: reserver, limiter: limiter, endTimes: map[rateClass]time.Duration{}, queues: map[rateQueueKey]*rateQueue{},
+		userBytes: map[uint32]int{},
 	}
 }
 
@@ -124,9 +128,9 @@ func (t *rateTable) serveReserve(r *Request, message *wire.Reserve) {
 	}
 }
 
-// observeError takes the error of a commit or fence. If no limit caused it, the leader lets the user's next commits pass at once.
-func (t *rateTable) observeError(r *Request, err error) {
-	if t.reserver == nil || kv.CodeOf(err) != kv.CodeOverloaded || r.connection.isBroker() || r.receiveReply != nil || t.head.Policy.Version == 0 {
+// observeError takes the error of a commit or fence.
+func (t *rateTable) observeError(r *Request, err *kv.Error) {
+	if t.reserver == nil || r.connection.isBroker() || r.receiveReply != nil || !isRateRefusal(err) {
 		return
 	}
 	class, now := r.getRateClass(), t.loop.TurnTime()
@@ -144,7 +148,7 @@ func (t *rateTable) needsReservation(r *Request, message *wire.Commit) bool {
 
 // enqueueCommit calls resume at the commit's reserved time, unless r finishes first.
 func (t *rateTable) enqueueCommit(r *Request, message *wire.Commit, resume func()) {
-	prefixes := listWrittenGrants(r.connection.account, message.Body)
+	prefixes := listReservedPrefixes(r.connection.account, message.Body)
 	key := rateQueueKey{r.getRateClass(), fmt.Sprintf("%q", prefixes), len(message.Body) > wire.MaxSmallCommitBytes}
 	added := &queuedCommit{queue: t.queues[key], request: r, callCount: wire.MeasureCommit(message.Body).CallCount, resume: resume}
 	added.byteCount = min(len(message.Body), wire.MaxSmallCommitBytes) + requestOverheadBytes
@@ -161,8 +165,8 @@ func (t *rateTable) enqueueCommit(r *Request, message *wire.Commit, resume func(
 			queue.current = reservation{}
 		}
 	}
-	if !isWithinShare(queue.byteCount, t.queueBytes, maxRateQueueBytes) {
-		r.Fail(kv.Errorf(kv.CodeOverloaded, "%d commits of user %d already wait for its rate limit", queue.commits.Len(), key.user))
+	if userBytes := t.userBytes[key.user]; userBytes > 0 && !isWithinShare(userBytes, t.queueBytes, maxRateQueueBytes) {
+		r.Fail(kv.Errorf(kv.CodeOverloaded, "the commits of user %d that wait for its rate limit at this broker already hold %d bytes", key.user, userBytes))
 		return
 	}
 	if len(message.Body) <= event.MaxCopiedFrameBytes && (!key.isLarge || key.user == 0) {
@@ -176,23 +180,31 @@ func (t *rateTable) enqueueCommit(r *Request, message *wire.Commit, resume func(
 	added.addToTotals(1)
 }
 
-// listWrittenGrants returns the wire.Reserve.Prefixes of body, in order. writer is nil for full access.
-func listWrittenGrants(writer *account, body []byte) (prefixes []string) {
+// listReservedPrefixes returns the wire.Reserve.Prefixes of body, in order. writer is nil for full access.
+func listReservedPrefixes(writer *account, body []byte) (prefixes []string) {
 	if writer != nil {
-		wire.VisitWrittenKeys(body, func(key string) {
-			if prefix, _ := writer.access.FindWritablePrefix(key); len(prefixes) == 0 || prefix != prefixes[len(prefixes)-1] {
-				prefixes = append(prefixes, prefix)
-			}
-		})
+		for _, grant := range listWrittenGrants(writer.access, body, false) {
+			prefixes = append(prefixes, grant.Prefix)
+		}
 	}
-	slices.Sort(prefixes)
-	return slices.Compact(prefixes)
+	return prefixes[:min(len(prefixes), wire.MaxReservedPrefixes)]
 }
 
 func (c *queuedCommit) addToTotals(sign int) {
+	t, user := c.queue.table, c.queue.key.user
 	c.queue.callCount += sign * c.callCount
-	c.queue.byteCount += sign * c.byteCount
-	c.queue.table.queueBytes += sign * c.byteCount
+	t.queueBytes += sign * c.byteCount
+	if t.userBytes[user] += sign * c.byteCount; t.userBytes[user] == 0 {
+		delete(t.userBytes, user)
+	}
+}
+
+// countTurns returns the reserved calls that the commit uses. A member refuses one with more calls than a burst, which is then split.
+func (c *queuedCommit) countTurns(interval time.Duration) int {
+	if interval == 0 || c.callCount > flow.ComputeBurstCount(interval) {
+		return 1
+	}
+	return c.callCount
 }
 
 func (c *queuedCommit) remove(r *Request) {
@@ -226,7 +238,11 @@ func (q *rateQueue) releaseCommits() {
 		if q.current.count == 0 || q.current.sendTime > now {
 			break
 		}
-		count := min(first.callCount, q.current.count)
+		count := first.countTurns(q.current.interval)
+		if count > q.current.count {
+			q.current = reservation{} // The excess would make the member refuse the commits with later reservations.
+			continue
+		}
 		q.current.count, q.current.sendTime = q.current.count-count, q.current.sendTime+time.Duration(count)*q.current.interval
 		first.remove(first.request)
 		first.resume()
@@ -244,13 +260,32 @@ func (q *rateQueue) releaseCommits() {
 	case now < q.requestTime:
 		q.timer.Reset(q.requestTime - now)
 	}
-	if count := q.callCount - q.current.count; count > 0 && q.next.count == 0 && !q.isRequestOpen && now >= q.requestTime {
-		q.isRequestOpen, q.requestTime = true, now
-		t.reserver.Reserve(&wire.Reserve{
-			Timeout: reserveTimeout, User: q.key.user, Prefixes: q.prefixes, Count: uint32(count), IsLarge: q.key.isLarge,
-			RoundTrip: q.roundTrip, MaxDelay: max(q.demandEndTime-now-q.roundTrip, 0),
-		}, q.adoptReservation)
+	if q.next.count == 0 && !q.isRequestOpen && now >= q.requestTime {
+		q.requestReservation(now)
 	}
+}
+
+// requestReservation asks for the calls of the commits that current does not cover. Once the interval is known, those are whole commits for one turn.
+func (q *rateQueue) requestReservation(now time.Duration) {
+	count := q.callCount - q.current.count
+	if q.interval > 0 {
+		count = 0
+		coveredCount, turnCount := q.current.count, flow.ComputeTurnCount(q.interval, q.roundTrip)
+		for element := q.commits.Front(); element != nil && count < turnCount; element = element.Next() {
+			commit, _ := element.Value.(*queuedCommit)
+			if coveredCount -= commit.countTurns(q.interval); coveredCount < 0 {
+				count += commit.countTurns(q.interval)
+			}
+		}
+	}
+	if count <= 0 {
+		return
+	}
+	q.isRequestOpen, q.requestTime = true, now
+	q.table.reserver.Reserve(&wire.Reserve{
+		Timeout: reserveTimeout, User: q.key.user, Prefixes: q.prefixes, Count: uint32(count), IsLarge: q.key.isLarge,
+		RoundTrip: max(q.roundTrip, time.Duration(count)*q.interval/2), MaxDelay: max(q.demandEndTime-now-q.roundTrip, 0),
+	}, q.adoptReservation)
 }
 
 // adoptReservation sends all commits after an error, because the member enforces the limit.
@@ -258,9 +293,9 @@ func (q *rateQueue) adoptReservation(reply *wire.ReserveReply, err error) {
 	t, now := q.table, q.table.loop.Now()
 	q.isRequestOpen, q.roundTrip = false, now-q.requestTime
 	if err != nil || reply.Interval <= 0 {
-		q.current = reservation{count: math.MaxInt32}
+		q.current, q.interval = reservation{count: math.MaxInt32}, 0
 	} else {
-		q.requestTime = now + min(reply.Delay, flow.MaxReservationDelay)
+		q.interval, q.requestTime = reply.Interval, now+min(reply.Delay, flow.MaxReservationDelay)
 		q.next = reservation{count: int(reply.Count), sendTime: q.requestTime, interval: reply.Interval}
 		if reply.Delay > 0 || q.next.count < q.callCount {
 			t.endTimes[q.key.rateClass] = max(t.endTimes[q.key.rateClass], q.requestTime+rateQueueLinger)

@@ -250,6 +250,11 @@ func (e *execution) describeReplyError(err error) error {
 // commit adds the conditions of the watched keys.
 func (e *execution) commit(session *client.Session, conditions []client.Condition, operations []client.Operation) error {
 	txn := client.Txn{Operations: operations, ChecksQuotasStepwise: e.isMerged && len(operations) > 1}
+	for _, s := range e.steps {
+		if s.isWrite() {
+			txn.WriteCount++
+		}
+	}
 	for key, watched := range e.watches {
 		txn.Conditions = append(txn.Conditions, watched.buildCondition(key))
 	}

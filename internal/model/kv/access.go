@@ -29,6 +29,16 @@ func (a Access) FindEnclosingGrants(key string) iter.Seq[Grant] {
 	return findEnclosing(a.grants, a.user, key)
 }
 
+// FindGrantsInRange yields in order the user's grants whose prefix is in [start, end). An empty end is above every key.
+func (a Access) FindGrantsInRange(start, end string) iter.Seq[Grant] {
+	endKey := ruleKey{group: a.user, prefix: end}
+	return func(yield func(Grant) bool) {
+		a.grants.visitFrom(ruleKey{group: a.user, prefix: start}, func(key ruleKey) bool {
+			return key.group == a.user && (end == "" || key.compare(endKey) < 0)
+		}, yield)
+	}
+}
+
 // CheckAnyRead checks a request that names no key.
 func (a Access) CheckAnyRead() error {
 	if !a.HasGrants() {

@@ -166,19 +166,22 @@ func findEnclosing[Rule comparable, Key string | []byte](t *ruleTree[Rule], grou
 
 // findWithin yields in order each rule of group whose prefix starts with prefix.
 func (t *ruleTree[Rule]) findWithin(group uint32, prefix string) iter.Seq[Rule] {
-	return func(yield func(Rule) bool) { t.visitWithin(ruleKey{group: group, prefix: prefix}, yield) }
+	return func(yield func(Rule) bool) {
+		t.visitFrom(ruleKey{group: group, prefix: prefix}, func(key ruleKey) bool { return key.group == group && strings.HasPrefix(key.prefix, prefix) }, yield)
+	}
 }
 
-func (t *ruleTree[Rule]) visitWithin(start ruleKey, visit func(Rule) bool) bool {
+// visitFrom visits in order the rules from start on, up to the first whose key is not in range.
+func (t *ruleTree[Rule]) visitFrom(start ruleKey, isInRange func(ruleKey) bool, visit func(Rule) bool) bool {
 	switch {
 	case t == nil:
 		return true
 	case t.key.compare(start) < 0:
-		return t.right.visitWithin(start, visit)
-	case t.key.group != start.group || !strings.HasPrefix(t.key.prefix, start.prefix):
-		return t.left.visitWithin(start, visit)
+		return t.right.visitFrom(start, isInRange, visit)
+	case !isInRange(t.key):
+		return t.left.visitFrom(start, isInRange, visit)
 	}
-	return t.left.visitWithin(start, visit) && visit(t.rule) && t.right.visitWithin(start, visit)
+	return t.left.visitFrom(start, isInRange, visit) && visit(t.rule) && t.right.visitFrom(start, isInRange, visit)
 }
 
 // diff appends in order the rules that only t has to removed, and those that only next has to added. It skips shared subtrees.

@@ -13,6 +13,8 @@ type Txn struct {
 	// ChecksQuotasStepwise makes the commit fail unless it fits the quotas after each operation that adds
 	// bytes, without credit for prefix deletions. It is for separate writes that share a commit.
 	ChecksQuotasStepwise bool
+	// WriteCount is the number of those separate writes, which a grant's rate counts. Zero means one for each operation.
+	WriteCount int
 	// IsOccasional is for a proxy whose callers share a session: this caller commits less than once a second.
 	// It exempts the commit from the default limit on a heavy user, as a session that commits so rarely does by itself.
 	IsOccasional bool

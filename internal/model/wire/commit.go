@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"encoding/binary"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -72,6 +73,7 @@ func (m *CommitBody) Code(c *Codec) {
 
 // The quota marker encodes kv.Txn.ChecksQuotasStepwise in a field that the first operation's kind does not use.
 // Decoding leaves it there, because its bytes count against kv.MaxCommitBytes.
+// The second operation holds kv.Txn.WriteCount in the same way, if that is below the number of operations.
 const (
 	quotaMarkerValue = "QUOTA"
 	quotaMarkerDelta = -0x51554f5441
@@ -85,17 +87,32 @@ func codeOperations(c *Codec, txn *kv.Txn) {
 		}
 		return
 	}
-	first := txn.Operations[0]
-	if first.Kind == kv.OperationAdd {
-		first.Value = []byte(quotaMarkerValue)
-	} else {
-		first.Delta = quotaMarkerDelta
-	}
 	c.Uint64(new(uint64(len(txn.Operations))))
-	codeOperation(c, &first)
-	for index := 1; index < len(txn.Operations); index++ {
-		codeOperation(c, &txn.Operations[index])
+	for index, operation := range txn.Operations {
+		switch isAdd, hasCount := operation.Kind == kv.OperationAdd, txn.WriteCount > 0 && txn.WriteCount < len(txn.Operations); {
+		case index == 0 && isAdd:
+			operation.Value = []byte(quotaMarkerValue)
+		case index == 0:
+			operation.Delta = quotaMarkerDelta
+		case index == 1 && hasCount && isAdd:
+			operation.Value = binary.AppendUvarint(nil, uint64(txn.WriteCount))
+		case index == 1 && hasCount && !operation.Kind.IsTransfer():
+			operation.Delta = int64(txn.WriteCount)
+		}
+		codeOperation(c, &operation)
 	}
+}
+
+// decodeWriteCount returns kv.Txn.WriteCount of a transaction with the quota marker, from 1 to operationCount.
+func decodeWriteCount(second *kv.Operation, operationCount int) int {
+	count := uint64(second.Delta)
+	if second.Kind == kv.OperationAdd {
+		count, _ = binary.Uvarint(second.Value)
+	}
+	if count == 0 || count > uint64(operationCount) {
+		return operationCount
+	}
+	return int(count)
 }
 
 func hasQuotaMarker(first *kv.Operation) bool {

@@ -51,3 +51,16 @@ func TestQuotaMarkerHasTheEncodingOfEarlierReleases(t *testing.T) {
 		}
 	}
 }
+
+func TestMergedWritesCountOnceEach(t *testing.T) {
+	put, add := kv.Operation{Kind: kv.OperationPut, Key: "key"}, kv.Operation{Kind: kv.OperationAdd, Key: "key", Delta: 3}
+	for _, second := range []kv.Operation{put, add} {
+		for writeCount, expected := range map[int]int{0: 4, 1: 1, 2: 2, 4: 4, 5: 4} {
+			txn := kv.Txn{Operations: []kv.Operation{put, second, put, put}, ChecksQuotasStepwise: true, WriteCount: writeCount}
+			body := new(Codec).Append(nil, &CommitBody{Txn: txn})
+			if _, err := ValidateCommit(body); err != nil || MeasureCommit(body).CallCount != expected {
+				t.Errorf("WriteCount %d counts as %d calls with error %v, expected %d", writeCount, MeasureCommit(body).CallCount, err, expected)
+			}
+		}
+	}
+}

@@ -7,17 +7,21 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 )
 
+// MaxReservedPrefixes bounds Reserve.Prefixes.
+const MaxReservedPrefixes = 2 * kv.MaxCommitOperations
+
 // Reserve asks the leader when a broker may send commits of a user whose rate is limited. It needs RevisionCapacity, and is answered at once.
 //
 // A reservation is only advice. A member refuses every commit beyond the rate with CodeOverloaded, whether or not it was reserved.
 type Reserve struct {
 	Timeout time.Duration
 	User    uint32
-	// Prefixes has, for each key that the commits write, that of the user's longest read-write grant.
+	// Prefixes are those of the user's grants under which the commits write.
 	Prefixes []string
 	// Count is the total CommitLoad.CallCount of the waiting commits.
 	Count uint32
-	// RoundTrip is that of the previous Reserve, or zero. The reservation must last until the next one arrives.
+	// RoundTrip is that of the previous Reserve, or zero. The reservation lasts for two, so until the next one arrives.
+	// A broker raises it to half of the time that Count needs, if a shorter reservation would end within a commit.
 	RoundTrip time.Duration
 	// MaxDelay is when the last of the commits times out. A later reservation would stay unused.
 	MaxDelay time.Duration
@@ -36,7 +40,7 @@ func (m *Reserve) GetTimeout() time.Duration { return m.Timeout }
 func (m *Reserve) Code(c *Codec) {
 	c.Duration(&m.Timeout)
 	Uint(c, &m.User)
-	Slice(c, &m.Prefixes, kv.MaxCommitOperations*2, (*Codec).String)
+	Slice(c, &m.Prefixes, MaxReservedPrefixes, (*Codec).String)
 	Uint(c, &m.Count)
 	c.Duration(&m.RoundTrip)
 	c.Duration(&m.MaxDelay)
@@ -64,7 +68,7 @@ func (m *ReserveReply) Code(c *Codec) {
 // CommitLoad is what a commit counts against rate limits.
 type CommitLoad struct {
 	User uint32
-	// CallCount is the number of parts of a merged commit, that of the operations of merged Redis commands, and otherwise 1.
+	// CallCount is the number of parts of a merged commit, kv.Txn.WriteCount for merged Redis commands, and otherwise 1.
 	CallCount int
 	// IsFence is set for a merged commit.
 	IsFence      bool
@@ -93,38 +97,25 @@ func IsOccasionalBody(body []byte) bool {
 
 // MeasureCommit describes an encoded CommitBody, in constant memory. The result is arbitrary if body is malformed.
 func MeasureCommit(body []byte) CommitLoad {
-	load, isFirst := CommitLoad{CallCount: 1}, true
+	load, index, hasMarker := CommitLoad{CallCount: 1}, 0, false
 	head, _ := visitCommit(body, func(kv.Condition) {}, func(operation kv.Operation, count int) {
-		if operation.Kind == operationMerged {
+		switch {
+		case operation.Kind == operationMerged:
 			load.CallCount, load.IsFence = 0, true
-			visitParts(operation.Value, func([]byte) { load.CallCount++ })
-		} else if isFirst && hasQuotaMarker(&operation) {
-			load.CallCount = count
+			VisitParts(operation.Value, func([]byte) { load.CallCount++ })
+		case index == 0:
+			hasMarker = hasQuotaMarker(&operation)
+		case index == 1 && hasMarker:
+			load.CallCount = decodeWriteCount(&operation, count)
 		}
-		isFirst = false
+		index++
 	})
 	load.User, load.IsOccasional = head.User, head.ID.isOccasional()
 	return load
 }
 
-// VisitWrittenKeys passes each key or prefix that an encoded CommitBody or its parts may write to visit. It aliases body.
-func VisitWrittenKeys(body []byte, visit func(key string)) {
-	_, _ = visitCommit(body, func(kv.Condition) {}, func(operation kv.Operation, _ int) {
-		switch kind := operation.Kind; {
-		case kind == operationMerged:
-			visitParts(operation.Value, func(part []byte) { VisitWrittenKeys(part, visit) })
-		case kind.IsMove():
-			visit(operation.Key)
-			visit(string(operation.Value))
-		case kind.IsTransfer():
-			visit(string(operation.Value))
-		case !kind.IsLeaseOperation():
-			visit(operation.Key)
-		}
-	})
-}
-
-func visitParts(parts []byte, visit func(body []byte)) {
+// VisitParts passes each encoded CommitBody in the result of PeekParts to visit.
+func VisitParts(parts []byte, visit func(body []byte)) {
 	for {
 		size, start := binary.Uvarint(parts)
 		if start <= 0 || size > uint64(len(parts)-start) {
