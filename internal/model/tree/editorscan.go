@@ -17,8 +17,8 @@ const (
 
 // scanState is what scans have derived from an Editor's buffered writes. Only scans extend it.
 type scanState struct {
-	// putKeys has the keys of the puts among writes[:indexedCount].
-	putKeys      *btreemap.BTreeMap[string, struct{}]
+	// putKeys maps each key whose last write in writes[:indexedCount] is a put to the index of that write.
+	putKeys      *btreemap.BTreeMap[string, int]
 	indexedCount int
 	skippedCount int
 	// baseStarts maps the start of a scan to a key, before which all of the tree's keys from start on are superseded.
@@ -54,50 +54,94 @@ func (e *Editor) scanWithinBudget(start, end string, visit func(string, kv.Item)
 		}
 		return resumeKey == ""
 	}
-	putKey, isRunning := e.findPutKey(btreemap.GE(start), end), true
+	puts, isRunning := putCursor{keys: e.scans.putKeys, end: end}, true
+	puts.seek(btreemap.GE(start))
 	visitPutsBelow := func(limit string) {
-		for ; isRunning && putKey < limit; putKey = e.findPutKey(btreemap.GT(putKey), end) {
-			isRunning = visitKey(putKey, e.Item(putKey))
+		for ; isRunning && puts.getKey() < limit; puts.advance() {
+			put := puts.batch[puts.position]
+			isRunning = visitKey(put.key, e.borrowItem(put.key, put.writeIndex))
 		}
 	}
 	baseStart, isLeading := max(start, e.scans.baseStarts[start]), true
-	for borrowed, item := range e.base.All(borrowBytes(baseStart)) {
+	e.base.scanBorrowed(borrowBytes(baseStart), func(borrowed []byte, item kv.Item) bool {
 		key := borrowString(borrowed)
 		if visitPutsBelow(min(key, end)); !isRunning || key >= end {
-			break
+			return false
 		}
-		if key == putKey {
-			continue // It is visited as a put.
+		if key == puts.getKey() {
+			return true // It is visited as a put.
 		}
 		if e.findWrite(key) == nil {
 			isLeading = false
 		} else if item = (kv.Item{}); isLeading {
 			e.scans.baseStarts[start] = key + "\x00"
 		}
-		if isRunning = visitKey(key, item); !isRunning {
-			break
-		}
-	}
+		isRunning = visitKey(key, item)
+		return isRunning
+	})
 	visitPutsBelow(end)
 	return resumeKey, resumeKey == ""
 }
 
+// borrowItem is Item for a key whose last write is the put at writeIndex. The item aliases the buffer.
+func (e *Editor) borrowItem(key string, writeIndex int) kv.Item {
+	switch put := &e.writes[writeIndex]; {
+	case isCanceled(&e.deletedPrefixes, key, writeIndex):
+		return kv.Item{}
+	case put.pending != nil:
+		return put.pending.describeItem()
+	default:
+		return decodePayload(put.payload)
+	}
+}
+
 func (e *Editor) indexPuts() {
 	if e.scans.putKeys == nil {
-		e.scans.putKeys = btreemap.New[string, struct{}](putIndexDegree, strings.Compare)
+		e.scans.putKeys = btreemap.New[string, int](putIndexDegree, strings.Compare)
 		e.scans.baseStarts = map[string]string{}
 	}
 	for ; e.scans.indexedCount < len(e.writes); e.scans.indexedCount++ {
 		if next := &e.writes[e.scans.indexedCount]; next.payload != nil || next.pending != nil {
-			e.scans.putKeys.ReplaceOrInsert(borrowString(next.key), struct{}{})
+			e.scans.putKeys.ReplaceOrInsert(borrowString(next.key), e.scans.indexedCount)
+		} else {
+			e.scans.putKeys.Delete(borrowString(next.key))
 		}
 	}
 }
 
-// findPutKey returns the least key of a buffered put from start on, or end if there is none below it.
-func (e *Editor) findPutKey(start btreemap.LowerBound[string], end string) string {
-	for key := range e.scans.putKeys.Ascend(start, btreemap.LT(end)) {
-		return key
+type indexedPut struct {
+	key        string
+	writeIndex int
+}
+
+// putCursor iterates over the buffered puts below end. Its batches double, so a short scan reads few keys, and a long one rarely seeks.
+type putCursor struct {
+	keys                      *btreemap.BTreeMap[string, int]
+	end                       string
+	batch                     [64]indexedPut
+	position, count, maxCount int
+}
+
+func (c *putCursor) seek(start btreemap.LowerBound[string]) {
+	c.position, c.count, c.maxCount = 0, 0, min(max(2*c.maxCount, 2), len(c.batch))
+	for key, writeIndex := range c.keys.Ascend(start, btreemap.LT(c.end)) {
+		c.batch[c.count] = indexedPut{key, writeIndex}
+		if c.count++; c.count == c.maxCount {
+			break
+		}
 	}
-	return end
+}
+
+// getKey returns the current key, or end after the last.
+func (c *putCursor) getKey() string {
+	if c.position == c.count {
+		return c.end
+	}
+	return c.batch[c.position].key
+}
+
+func (c *putCursor) advance() {
+	if c.position++; c.position == c.maxCount {
+		c.seek(btreemap.GT(c.batch[c.position-1].key))
+	}
 }

@@ -47,3 +47,34 @@ func TestEditorScanMatchesMap(t *testing.T) {
 		}
 	}
 }
+
+func TestScanCopiesNoValue(t *testing.T) {
+	const keyCount = 1000
+	editor := New(1).Edit()
+	for index := range keyCount {
+		if editor.Put(fmt.Sprintf("key/%04d", index*7%keyCount), make([]byte, kv.MaxInlineBytes), 1); index == keyCount/2 {
+			editor.Finish()
+		}
+	}
+	visitCount := 0
+	allocationCount := testing.AllocsPerRun(1, func() {
+		visitCount = 0
+		editor.Scan("key/", "key0", func(string, kv.Item) bool {
+			visitCount++
+			return true
+		})
+	})
+	if visitCount != keyCount || allocationCount > 30 {
+		t.Errorf("the scan visited %d keys with %.0f allocations, expected %d keys with at most 30", visitCount, allocationCount, keyCount)
+	}
+}
+
+func BenchmarkScanOfBufferedPuts(b *testing.B) {
+	editor := New(1).Edit()
+	for index := range 4000 {
+		editor.Put(fmt.Sprintf("key/%04d", index), nil, 1)
+	}
+	for b.Loop() {
+		editor.Scan("key/", "key0", func(string, kv.Item) bool { return true })
+	}
+}

@@ -103,6 +103,15 @@ type scanner struct {
 	key     []byte
 	miss    Miss
 	hasMiss bool
+	// borrowsItems spares the copy of each resident leaf. An item is then valid only during its visit.
+	borrowsItems bool
+}
+
+// scanBorrowed is All for a visitor that keeps no item.
+func (t Tree) scanBorrowed(start []byte, visit func(key []byte, item kv.Item) bool) {
+	view, scan := t.View(), scanner{visit: visit, borrowsItems: true}
+	scan.scanNode(view, start)
+	runtime.KeepAlive(view.handle)
 }
 
 // scanNode reports whether the scan continues after the keys below v.
@@ -113,7 +122,10 @@ func (s *scanner) scanNode(v View, start []byte) bool {
 		return false
 	}
 	if e.kind() == kindLeaf {
-		return s.scanLeaf(v.detach(e), start)
+		if !s.borrowsItems {
+			e = v.detach(e)
+		}
+		return s.scanLeaf(e, start)
 	}
 	for index := e.findChild(start); index < e.count(); index++ {
 		child := v
