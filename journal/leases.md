@@ -22,6 +22,16 @@ The first version trusted the leader's monotonic clock. In at least 18 of 400 sc
 early. Log time now skips any gap of more than three ticks between two readings of that clock, which also covers a paused
 leader. The next 600 schedules passed. A shorter jump still counts, so the checker allows 300 ms.
 
+## A stall of commits
+Heartbeats need no disk, so a leader stays while a majority's disks hang, and its entries [expired every lease](bugs/stalled-disks-expire-leases.md) afterwards.
+
+| Option | Verdict |
+|---|---|
+| The leader steps down, so that an election renews the leases | Rejected: it would no longer confirm reads, and a vote needs the disks too |
+| Stop log time while the oldest uncommitted entry is old | Rejected on paper: under a steady backlog that always holds, and nothing would expire |
+| Renew every lease after a stall | Rejected on paper: repeated stalls would keep a dead client's lease for good |
+| Stop log time once the commit index has waited for 0.4 s | **Chosen.** Each commit restarts it. The log's format is unchanged |
+
 ## Cost of a renewal
 The state must be copied in constant time at each Publish. `BenchmarkRenewal` renews 250,000 leases in random order, 500 an
 entry. Three alternating runs, on a machine that other jobs loaded:

@@ -79,6 +79,8 @@ type testMember struct {
 	// interceptor, unless nil, receives the tasks of every worker.
 	interceptor *pausedWorker
 	throttle    *inputThrottle // may be nil
+	// mtuSources holds the members whose connections to this one stall at their first frame above testMTU.
+	mtuSources map[string]bool
 
 	process  *simulated.Process // nil while killed
 	loop     *simulated.Loop

@@ -27,3 +27,30 @@ func TestPausedLeaderChallengesArrivalSets(t *testing.T) {
 		t.Errorf("the barrier events are %+v, expected one challenge", events)
 	}
 }
+
+// A key with a TTL expires on the clock of the leases.
+func TestLogTimeOmitsStallOfCommits(t *testing.T) {
+	for name, listStalled := range map[string]func(c *testCluster, leader *testMember) []*testMember{
+		"the followers' disks": (*testCluster).listOthers,
+		"all disks":            func(c *testCluster, _ *testMember) []*testMember { return c.members },
+	} {
+		c, leader := startQuietCluster(t, 1, 3)
+		var resumes []func()
+		for _, stalled := range listStalled(c, leader) {
+			resumes = append(resumes, stalled.pauseLogWrites())
+		}
+		version := leader.snapshot.Version
+		leader.proposeExpiringKeys(t, 1)
+		for range 20 {
+			c.world.Run(time.Second)
+			leader.replica.supervisor.Node.ProposeEmptyEntry()
+		}
+		for _, resume := range resumes {
+			resume()
+		}
+		if c.world.Run(200 * time.Millisecond); leader.snapshot.Version != version+1 {
+			t.Errorf("after a stall of %s, the version is %d, expected %d: a put without its expiry", name, leader.snapshot.Version, version+1)
+		}
+		c.waitUntil("the key expires", func() bool { return leader.snapshot.Version == version+2 })
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/event/simulated"
@@ -57,7 +58,7 @@ func (c backpressureConn) QueuedBytes() (byteCount int) {
 
 func (m *testMember) acceptPeer(conn event.Conn, remote event.Peer) event.Handler {
 	if m.throttle == nil || remote.Name != m.throttle.source.name {
-		return m.replica.AcceptPeer(conn, remote)
+		return &mtuHandler{Handler: m.replica.AcceptPeer(conn, remote), member: m, source: remote.Name}
 	}
 	throttled := &throttledConn{Conn: conn, member: m, throttle: m.throttle}
 	throttled.handler = m.replica.AcceptPeer(throttled, remote)
@@ -315,8 +316,14 @@ func TestSlowLinkIsClosedOnceNoBytesArrive(t *testing.T) {
 	slow.throttle.isStalled = true
 	previousCount := len(slow.throttle.conns)
 	c.world.Run(2 * time.Second)
-	if dialCount := len(slow.throttle.conns) - previousCount; dialCount != 1 {
-		t.Errorf("the leader dialed %d connections in 2 s without progress, expected 1", dialCount)
+	dialCount := 0
+	for _, conn := range slow.throttle.conns[previousCount:] {
+		if conn.handler.(*peernet.Inbound).Hello.Channel == peernet.ChannelBulk {
+			dialCount++
+		}
+	}
+	if dialCount != 1 {
+		t.Errorf("the leader dialed %d bulk links in 2 s without progress, expected 1", dialCount)
 	}
 }
 

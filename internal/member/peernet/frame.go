@@ -74,7 +74,9 @@ const (
 	ChannelBulk                       // log entries and forwarded batches
 	ChannelTransfer                   // one checkpoint
 	channelFirstStripe                // packed appends of ChannelBulk, from wire.RevisionIntegrity on
-	channelCount       = channelFirstStripe + stripeCount
+	// channelProbe carries one FramePadding, from wire.RevisionIntegrity on.
+	channelProbe = channelFirstStripe + stripeCount
+	channelCount = channelProbe + 1
 )
 
 // Identity is what a member claims on its connections. Raft traffic is accepted

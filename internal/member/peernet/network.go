@@ -73,6 +73,7 @@ type Peer struct {
 	RaftID        uint64
 	Control, Bulk Link
 	stripes       stripeSet
+	probe         pathProbe
 	// Inbound holds the newest accepted connection of each channel, or nil.
 	Inbound [channelCount]*Inbound
 	// inboundExpiryTick is the tick from which the peer no longer counts as dialing this process.
@@ -110,6 +111,7 @@ func (p *Peer) hasRecentInbound(tick int) bool { return tick < p.inboundExpiryTi
 func (p *Peer) close() {
 	p.Control.Close()
 	p.Bulk.Close()
+	p.probe.stop()
 	for index, inbound := range p.Inbound {
 		if inbound != nil {
 			inbound.Conn.Close()
@@ -159,6 +161,7 @@ func (n *Network) newPeer(raftID uint64) *Peer {
 		n.Consensus.AddPeer(peer)
 	}
 	peer.Bulk = n.NewLink(peer, ChannelBulk, func(error) {
+		peer.probe.isActive = !peer.Control.HasFailed
 		if n.Consensus != nil {
 			n.Consensus.HandleBulkLoss(peer)
 		}
@@ -167,7 +170,9 @@ func (n *Network) newPeer(raftID uint64) *Peer {
 		n.Logger.Debug("peer connection closed", "peer", peer.Name, "error", err)
 		// The bulk link most likely has the same fault.
 		peer.Bulk.HandleClose(err)
+		peer.probe.stop()
 	})
+	peer.probe.link = n.NewLink(peer, channelProbe, func(error) { peer.probe.hasFailed = true })
 	n.createStripes(peer)
 	return peer
 }
@@ -198,6 +203,7 @@ func (n *Network) Tick() {
 		peer.Control.Tick()
 		peer.Bulk.Tick()
 		peer.tickStripes()
+		peer.tickProbe()
 	}
 	n.Codec.releaseLargeBuffer()
 }

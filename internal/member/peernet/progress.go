@@ -63,10 +63,14 @@ func (l *Link) GetDelivery() flow.Delivery { return l.pacer.GetDelivery(l.networ
 
 // MeasureRate sends a FramePadding, unless the link's rate is known or is being measured.
 func (l *Link) MeasureRate() {
-	if l.HasFragments() || l.GetDelivery().BytesPerSecond > 0 {
-		return
+	if !l.HasFragments() && l.GetDelivery().BytesPerSecond == 0 {
+		l.sendPadding(flow.InitialFragmentBytes)
 	}
-	padding := make([]byte, flow.InitialFragmentBytes)
+}
+
+// sendPadding sends a FramePadding of byteCount as a fragment.
+func (l *Link) sendPadding(byteCount int) {
+	padding := make([]byte, byteCount)
 	padding[0] = byte(FramePadding)
 	l.Send(padding)
 	l.RecordFragment(len(padding))

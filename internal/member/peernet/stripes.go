@@ -24,7 +24,7 @@ const (
 	minTickBytes = 512 << 10
 )
 
-func (c Channel) isStripe() bool { return c >= channelFirstStripe && c < channelCount }
+func (c Channel) isStripe() bool { return c >= channelFirstStripe && c < channelProbe }
 
 // stripeSet holds the dialer's side of the stripes to one peer.
 type stripeSet struct {

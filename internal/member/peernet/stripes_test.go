@@ -42,7 +42,10 @@ func buildAppendData(index uint64) []byte {
 }
 
 func (f *stripeFixture) HandleFrame(inbound *Inbound, kind FrameType, body []byte) error {
-	if kind == FrameProgress {
+	switch kind {
+	case FramePadding:
+		return nil
+	case FrameProgress:
 		return Deliver(inbound, body, (*Inbound).HandleProgress)
 	}
 	message, _, err := new(Codec).DecodeRaft(body)
@@ -55,6 +58,7 @@ func (f *stripeFixture) HandleFrame(inbound *Inbound, kind FrameType, body []byt
 
 func (f *stripeFixture) HandleBulkLoss(*Peer)       { f.bulkLossCount++ }
 func (f *stripeFixture) HandleInboundLoss(*Inbound) {}
+func (f *stripeFixture) HandleFragmentDelivery()    {}
 
 // runTicks sends appendCount appends just before each tick, unless the bulk link is disconnected.
 func (f *stripeFixture) runTicks(tickCount, appendCount int) {

@@ -131,7 +131,7 @@ func (n *Node) createParts() {
 		raftState: state, contacts: contacts, messages: &n.messages, unapplied: &n.Applies.Unapplied, forwarder: &n.Forwarder,
 		hasRecentWrite: n.appender.HasRecentWrite, mustPause: n.Changer.mustPauseProposals, drainReady: n.drainReady,
 		isCatchingUp: n.Receiver.IsCatchingUp, getTransfer: n.Sender.GetTransfer, hasExecuted: n.Applies.HasExecuted,
-		stager: proposal.Stager{Loop: n.Loop, CongestionWindow: congestionWindow},
+		stager: proposal.Stager{Loop: n.Loop, CongestionWindow: congestionWindow}, clock: logClock{raftState: state},
 	}
 	firstID := n.Config.Random.Uint64() >> 1
 	n.confirmer = confirmer{raftState: state, answeredID: firstID, nextID: firstID}
@@ -140,7 +140,7 @@ func (n *Node) createParts() {
 		congestionWindow: &n.messages.congestionWindow, echoTimer: n.Loop.NewTimer(n.monitor.sendEchoes), rates: rateComparison{raftState: state},
 	}
 	n.progress = progressMonitor{
-		raftState: state, election: &n.election, contacts: contacts, log: n.Log, appender: n.appender,
+		raftState: state, election: &n.election, contacts: contacts, log: n.Log, appender: n.appender, requestPreVotes: n.stall.requestPreVotes,
 		failedPeers: map[*peernet.Peer]bool{}, bulkDownTicks: map[*peernet.Peer]int{},
 	}
 	n.stall = stallMonitor{raftState: state, election: &n.election, messages: &n.messages, preVoteExpiryTicks: map[*peernet.Peer]int{}}
@@ -294,7 +294,7 @@ func (n *Node) observeLeaderChange(previousID uint64, wasLeader bool) {
 	if n.IsLeader() {
 		n.Counters.Elections.Add(1)
 		n.ElectionTime = n.Loop.Now()
-		n.proposer.stampTime = n.ElectionTime
+		n.proposer.clock.startTerm(n.ElectionTime)
 		n.contacts.updateQuorumTime()
 	}
 }

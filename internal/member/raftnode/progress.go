@@ -10,18 +10,23 @@ import (
 	"holloway.example/rootcast/internal/platform/flow"
 )
 
-// stalledCommitTicks is how long a leader may have uncommitted entries and commit none, and how long a bulk link may be down alone.
-const stalledCommitTicks = 60
+const (
+	// stalledCommitTicks is how long a leader may have uncommitted entries and commit none.
+	stalledCommitTicks = 60
+	// maxBulkDownTicks is how long a peer may be reached by the control link alone.
+	maxBulkDownTicks = 40
+)
 
 // progressMonitor ends the term of a leader that commits nothing, although heartbeats keep it in office. It acts only on
 // evidence against the leader's own disk or links: if all members are slow, an election would add to the outage. It also needs
 // a majority without the suspect, since a leader that commits nothing still confirms reads.
 type progressMonitor struct {
 	*raftState
-	election *election
-	contacts *contactTracker
-	log      *raftlog.Log
-	appender *raftlog.Appender
+	election        *election
+	contacts        *contactTracker
+	log             *raftlog.Log
+	appender        *raftlog.Appender
+	requestPreVotes func()
 
 	commitIndex  uint64
 	stalledTicks int
@@ -29,31 +34,37 @@ type progressMonitor struct {
 	failedPeers map[*peernet.Peer]bool
 	// backoff spaces the member's resignations, in case no other leader does better.
 	backoff flow.Backoff
-	// bulkDownTicks counts for how long a peer's bulk link has been down while its control link was up.
+	// bulkDownTicks counts for how long a peer's bulk link has been down, or its path probed, while its control link was up.
 	bulkDownTicks map[*peernet.Peer]int
 }
 
 // isPartitioned reports whether Raft must ignore peer, which only small packets may reach. Heartbeats would
 // otherwise keep a leader to which no commit can be forwarded, and that has no evidence of it.
 func (m *progressMonitor) isPartitioned(peer *peernet.Peer) bool {
-	return m.bulkDownTicks[peer] >= stalledCommitTicks && m.isQuorum(func(voter *peernet.Peer) bool {
+	return m.bulkDownTicks[peer] >= maxBulkDownTicks && !hasWorkingLinks(peer) && m.isQuorum(func(voter *peernet.Peer) bool {
 		return voter == nil || hasWorkingLinks(voter)
 	})
 }
 
-func hasWorkingLinks(peer *peernet.Peer) bool { return !peer.Bulk.HasFailed && !peer.Control.HasFailed }
+func hasWorkingLinks(peer *peernet.Peer) bool {
+	return !peer.Bulk.HasFailed && !peer.Control.HasFailed && !peer.HasFailedProbe()
+}
 
 func (m *progressMonitor) observeLinks() {
 	for _, peer := range m.network.Peers {
 		if peer.Bulk.IsBacklogged() {
 			m.failedPeers[peer] = true
 		}
-		if !peer.Bulk.HasFailed || peer.Control.HasFailed {
+		if !peer.Bulk.HasFailed && !peer.IsProbing() || peer.Control.HasFailed {
 			delete(m.bulkDownTicks, peer)
 			continue
 		}
 		m.bulkDownTicks[peer]++
-		if m.bulkDownTicks[peer] == stalledCommitTicks {
+		// The other followers may send nothing large. A request makes them probe their own paths to the leader.
+		if peer.RaftID == m.LeaderID && m.bulkDownTicks[peer]%base.ElectionTicks == 1 && !hasWorkingLinks(peer) {
+			m.requestPreVotes()
+		}
+		if m.bulkDownTicks[peer] == maxBulkDownTicks && !hasWorkingLinks(peer) {
 			m.Logger.Warn("heartbeats reach a peer and entries do not: check the MTU of the path", "peer", peer.Name)
 		}
 	}

@@ -26,8 +26,9 @@ const maxHeldBytes = 64 << 10
 const MinMassExpiryCount = 1024
 
 var (
-	errHandingOver    = kv.Errorf(kv.CodeUnavailable, "the leader is handing over")
-	errLinkBacklogged = kv.Errorf(kv.CodeOverloaded, "the member's link to the leader is too slow for the commits that it forwards")
+	errHandingOver      = kv.Errorf(kv.CodeUnavailable, "the leader is handing over")
+	errLinkBacklogged   = kv.Errorf(kv.CodeOverloaded, "the member's link to the leader is too slow for the commits that it forwards")
+	errLargePacketsLost = kv.Errorf(kv.CodeUnavailable, "large packets do not reach the leader from the member: check the MTU of the path")
 	// ErrCatchingUp refuses a batch whose entry a checkpoint could skip.
 	ErrCatchingUp = kv.Errorf(kv.CodeUnavailable, "the member is receiving a checkpoint")
 )
@@ -54,12 +55,7 @@ type proposer struct {
 	scratch  []byte
 	expiry   expiryPacer
 	timeline timelineStarter
-	// stampTime is when this leader stamped its last entry, or was elected.
-	stampTime time.Duration
-	// clockTime is the last result of readLogClock.
-	clockTime time.Duration
-	// omittedTime is the sum of the gaps that log time has omitted since the last statemachine.AppendPause.
-	omittedTime time.Duration
+	clock    logClock
 
 	// stagingTime is when the stager last held a commit. It is often empty while a follower forwards the next one.
 	stagingTime time.Duration
@@ -131,7 +127,7 @@ func (p *proposer) flushProposals() {
 			proposal.RefuseAll(group, err)
 		} else if p.IsLeader() {
 			p.stager.LastSmallIndex = p.unapplied.GetLastIndex()
-			p.messages.congestionWindow.startSample(p.stager.LastSmallIndex, p.stampTime)
+			p.messages.congestionWindow.startSample(p.stager.LastSmallIndex, p.clock.stampTime)
 		}
 		for index := range group {
 			group[index].Release()
@@ -192,19 +188,21 @@ func (p *proposer) joinBatches(header []byte, group []proposal.Batch) []byte {
 
 // proposeGroup appends one entry, stamped with log time, to the leader's log.
 func (p *proposer) proposeGroup(group []proposal.Batch) error {
+	clock := &p.clock
+	clock.hasRefused = true
 	if !p.contacts.hasRecentQuorum() {
 		return base.ErrNoQuorum
 	} else if p.mustPause() {
 		return errChangingVoters
 	}
-	now := p.readLogClock()
-	header := p.timeline.appendStart(statemachine.EncodeEntry(now-p.stampTime, nil), p.raftState)
+	now := clock.readTime()
+	header := p.timeline.appendStart(statemachine.EncodeEntry(now-clock.stampTime, nil), p.raftState)
 	if lastIndex, applied := p.unapplied.GetLastIndex(), &p.applied.Snapshot; applied.Level >= statemachine.LevelIntegrity && lastIndex > applied.Index {
 		header = statemachine.AppendBacklog(header, lastIndex-applied.Index)
 	}
-	reportsPause := p.omittedTime >= minReportedPause
+	reportsPause := clock.omittedTime >= minReportedPause
 	if reportsPause {
-		header = statemachine.AppendPause(header, p.omittedTime)
+		header = statemachine.AppendPause(header, clock.omittedTime)
 	}
 	// Raft clones the entry, which is the only copy that the leader allocates.
 	if p.node.Propose(p.joinBatches(header, group)) != nil {
@@ -215,9 +213,9 @@ func (p *proposer) proposeGroup(group []proposal.Batch) error {
 	}
 	p.timeline.confirmStart()
 	p.messages.observeLogGrowth(group)
-	p.stampTime = now
+	clock.stampTime, clock.hasRefused = now, false
 	if reportsPause {
-		p.omittedTime = 0
+		clock.omittedTime = 0
 	}
 	p.Counters.ProposedEntries.Add(1)
 	for _, proposed := range group {
@@ -296,9 +294,14 @@ func (p *proposer) forwardGroup(group []proposal.Batch) error {
 // forwardFragment reports whether it has taken a fragment from the stager.
 func (p *proposer) forwardFragment() bool {
 	leader, err := p.findForwardTarget()
+	if err == nil && leader.HasFailedProbe() {
+		err = errLargePacketsLost
+	}
 	if err != nil {
 		p.stager.RefuseCommits(err)
 		return false
+	} else if leader.IsProbing() {
+		return false // A lost fragment would stall the renewals behind it.
 	}
 	maxBytes := proposal.MaxBatchBytes
 	if p.applied.Snapshot.Level >= statemachine.LevelCapacity {
@@ -366,29 +369,12 @@ func (p *proposer) flushWithdrawals() {
 
 func (p *proposer) tick() {
 	p.forwarder.Tick()
+	applied, hasUncommitted := p.applied, p.unapplied.HasUncommitted(p.HardState.GetCommit())
+	elapsed := p.clock.tick(hasUncommitted)
 	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier or a lease.
-	applied, now := p.applied, p.readLogClock()
-	if p.IsLeader() && !p.hasExpiryBacklog() && applied.HasDeadline && now-p.stampTime >= applied.NextDeadline {
+	isDue := p.IsLeader() && !p.hasExpiryBacklog() && applied.HasDeadline && elapsed >= applied.NextDeadline
+	// Only an accepted entry restarts a clock that a refusal has stopped.
+	if isDue || p.clock.isStopped() && !hasUncommitted {
 		p.addEmptyBatch()
 	}
-}
-
-// maxLogTimeGapTicks is the longest gap between two readings of the leader's clock that counts as log time.
-const maxLogTimeGapTicks = 3
-
-// minReportedPause is the omitted time from which barriers must confirm their callers, who may have left meanwhile.
-const minReportedPause = time.Second
-
-// readLogClock returns the time, and keeps log time from counting a jump of the clock or a pause of the
-// process, during which no lease could be renewed. It must run at each tick and before each stamp.
-func (p *proposer) readLogClock() time.Duration {
-	now := p.Loop.Now()
-	if gap := now - p.clockTime; gap > maxLogTimeGapTicks*p.Config.TickInterval {
-		p.stampTime = min(p.stampTime+gap, now)
-		if p.IsLeader() {
-			p.omittedTime += gap
-		}
-	}
-	p.clockTime = now
-	return now
 }

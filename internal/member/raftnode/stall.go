@@ -35,10 +35,13 @@ type stallMonitor struct {
 	backoff flow.Backoff
 }
 
-// observeMessage takes every message from peer, even if Raft does not see it.
+// observeMessage takes every message from peer, even if Raft does not see it. The fault behind a pre-vote request may be at the leader.
 func (m *stallMonitor) observeMessage(peer *peernet.Peer, message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgPreVote {
 		m.preVoteExpiryTicks[peer] = m.TickCount + preVoteTicks
+		if leader := m.findLeader(); leader != nil && leader != peer {
+			leader.RequestProbe()
+		}
 	}
 }
 
