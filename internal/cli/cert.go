@@ -110,29 +110,11 @@ A denial cannot be withdrawn. A later "cert issue NAME" makes a certificate that
 				return printSuccessMessage(command, "Updated only %s. The denial applies, permanently, once you copy it to the nodes and reload them.\n"+
 					"If it was a mistake, delete it from the end of that file first.", clusterFile)
 			}
-			outcome := "The nodes learn the denial from the store."
-			if advice := describeBrokersWithoutRoster(command.Context(), authority, clusterFile); advice != "" {
-				outcome = "The denial does not apply on all nodes yet. " + advice
-			}
-			return printSuccessMessage(command, "Updated %s and the store (names: %d). %s", clusterFile, len(names), outcome)
+			return printSuccessMessage(command, "Updated %s and the store (names: %d). The nodes learn the denial from the store.", clusterFile, len(names))
 		},
 	}
 	addClusterFlag(command, &clusterFile)
 	return command
-}
-
-// describeBrokersWithoutRoster returns what the operator must do about them, or "" if there are none.
-func describeBrokersWithoutRoster(ctx context.Context, admin *adminclient.Client, clusterFile string) string {
-	names := admin.ListBrokersWithoutRoster(ctx)
-	if len(names) == 0 {
-		return ""
-	}
-	step := "Copy the updated cluster file to every broker, and reload them."
-	isSpare := func(member config.Member) bool { return member.IsSpare }
-	if cluster, err := config.Load(clusterFile); err == nil && (cluster.StoreGeneration > 0 || slices.ContainsFunc(cluster.Members, isSpare)) {
-		step = "Upgrade them, and give them the updated cluster file only then: release 0.8.0 refuses its spare or store_generation."
-	}
-	return fmt.Sprintf("Brokers that run release 0.8.0, or are below one, learn no members or denials from the store: %s.\n%s", abbreviateHostList(names), step)
 }
 
 func newRotationCommand(name, summary string, advanceRotation func(directory string) error) *cobra.Command {

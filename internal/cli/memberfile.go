@@ -34,16 +34,20 @@ func resolveMember(cluster *config.Cluster, argument string) (member config.Memb
 }
 
 // prepareMember lists member in the cluster file, and issues its credentials.
-func prepareMember(command *cobra.Command, cluster *config.Cluster, member config.Member) error {
+func prepareMember(command *cobra.Command, member config.Member) error {
 	clusterFile := getClusterFile(command)
 	directory := config.CredentialsDirectory(clusterFile)
 	if _, err := credentials.LoadAuthority(directory); err != nil {
 		return err
 	}
-	if _, err := cluster.FindMember(member.Name); err != nil {
-		if err := config.SetMembers(clusterFile, append(slices.Clone(cluster.Members), member)); err != nil {
-			return err
+	err := config.EditMembers(clusterFile, func(members []config.Member) ([]config.Member, error) {
+		if slices.ContainsFunc(members, func(listed config.Member) bool { return listed.Name == member.Name && listed.Address == member.Address }) {
+			return members, nil
 		}
+		return append(members, member), nil
+	})
+	if err != nil {
+		return err
 	}
 	cluster, err := config.Load(clusterFile)
 	if err != nil {
@@ -60,18 +64,16 @@ func prepareMember(command *cobra.Command, cluster *config.Cluster, member confi
 // recordRoles gives the entries of the cluster file their roles in result, and drops that of retiredName. A restore and a forced recovery count its voters.
 // It keeps the entry of a learner that is not changedName, which may be on its way to become a voter.
 func recordRoles(command *cobra.Command, result adminclient.ChangeResult, changedName, retiredName string) {
-	clusterFile := getClusterFile(command)
-	cluster, err := config.Load(clusterFile)
-	if err == nil {
-		members := slices.DeleteFunc(slices.Clone(cluster.Members), func(member config.Member) bool { return member.Name == retiredName })
+	err := config.EditMembers(getClusterFile(command), func(members []config.Member) ([]config.Member, error) {
+		members = slices.DeleteFunc(members, func(member config.Member) bool { return member.Name == retiredName })
 		for index, member := range members {
 			isSpare := slices.Contains(result.Spares, member.Name)
 			if isSpare || member.Name == changedName || member.IsSpare && slices.Contains(result.Voters, member.Name) {
 				members[index].IsLearner, members[index].IsSpare = slices.Contains(result.Learners, member.Name), isSpare
 			}
 		}
-		err = config.SetMembers(clusterFile, members)
-	}
+		return members, nil
+	})
 	if err != nil {
 		command.PrintErrf("The store has changed, but the cluster file has not: %v\nEdit its members to match those below.\n", err)
 	}
@@ -87,7 +89,7 @@ func listUndeniedMember(command *cobra.Command, name string) ([]string, error) {
 }
 
 // denyRemovedMember denies the certificates of name in the cluster file and in the store, and deletes its credentials.
-func denyRemovedMember(ctx context.Context, command *cobra.Command, name string) error {
+func denyRemovedMember(ctx context.Context, command *cobra.Command, admin *adminclient.Client, name string) error {
 	clusterFile := getClusterFile(command)
 	directory := config.CredentialsDirectory(clusterFile)
 	undenied, err := listUndeniedMember(command, name)
@@ -99,6 +101,7 @@ func denyRemovedMember(ctx context.Context, command *cobra.Command, name string)
 		authority, err = adminclient.LoadWithAuthority(ctx, clusterFile)
 	}
 	if err == nil {
+		authority.BindToStoreOf(admin)
 		err = authority.DenyInStore(ctx, []string{name})
 	}
 	if err != nil {

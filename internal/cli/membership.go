@@ -42,14 +42,16 @@ to repeat. The other nodes learn of the member from the store.`,
 			return err
 		}
 		added, _, err := resolveMember(cluster, arguments[0])
+		// Only then can a voter be the spare that an earlier run has added.
+		canBePromoted := added.IsSpare || arguments[0] != added.Name
 		if *isSpare || *isLearner {
 			added.IsLearner, added.IsSpare = true, *isSpare
 		}
 		if err == nil && added.IsSpare {
-			err = checkSpareSupport(ctx, admin)
+			_, err = admin.ListMemberNames(ctx)
 		}
 		if err == nil && arguments[0] != added.Name {
-			err = prepareMember(command, cluster, added)
+			err = prepareMember(command, added)
 		}
 		if err != nil {
 			return err
@@ -58,22 +60,17 @@ to repeat. The other nodes learn of the member from the store.`,
 		if err != nil {
 			return err
 		}
+		var note string
+		if added.IsSpare && slices.Contains(result.Voters, added.Name) {
+			if !canBePromoted && !result.HasChanged {
+				return fmt.Errorf("nothing changed: member %q is a voter, as a spare becomes when a voter fails; this command takes no vote away", added.Name)
+			}
+			note = " It is a voter, as a spare becomes when a voter fails."
+		}
 		recordRoles(command, result, added.Name, "")
-		return printChange(command, result, "Added member "+added.Name+".", added.Name+" is already a member.")
+		return printChange(command, result, "Added member "+added.Name+"."+note, added.Name+" is already a member."+note)
 	})
 	return command
-}
-
-// checkSpareSupport refuses a spare while any connected broker could not read a cluster file that has one.
-func checkSpareSupport(ctx context.Context, admin *adminclient.Client) error {
-	if _, err := admin.ListMemberNames(ctx); err != nil {
-		return err
-	}
-	if names := admin.ListBrokersWithoutRoster(ctx); len(names) > 0 {
-		return fmt.Errorf("nothing changed: release 0.8.0 refuses a cluster file with a spare, and these brokers run it or are below one that does: %s; "+
-			"finish the upgrade first", abbreviateHostList(names))
-	}
-	return nil
 }
 
 func newMemberReplaceCommand() *cobra.Command {
@@ -84,8 +81,9 @@ func newMemberReplaceCommand() *cobra.Command {
 first lists NEW in the cluster file and issues its credentials. Copy both to that machine, and
 start it with an empty data directory. No node needs a restart, and no broker a file.
 
-The command waits until NEW has caught up, and is safe to interrupt and to repeat.
-It deletes OLD from the cluster file and the credentials directory.`,
+The command waits until NEW has caught up. It deletes OLD from the cluster file and the
+credentials directory. If it is interrupted, the leader still gives NEW the role and removes
+OLD: repeat the command to deny OLD, or remove NEW to withdraw the replacement.`,
 		Example: `  rootcast member replace kv1 kv4=10.0.0.4:7400
   rootcast member replace kv1 kv4    # kv4 is a spare`,
 		Args: requireArguments(2, 2),
@@ -100,8 +98,14 @@ It deletes OLD from the cluster file and the credentials directory.`,
 		if err != nil {
 			return err
 		}
-		if err := denyRemovedMember(ctx, command, oldName); err != nil {
+		if err := denyRemovedMember(ctx, command, admin, oldName); err != nil {
 			return err
+		}
+		// A replacement that began below feature level 8 is not recorded, so a removal of the old member ends it.
+		if !successor.IsLearner && !slices.Contains(result.Voters, successor.Name) && !slices.Contains(result.Spares, successor.Name) {
+			recordRoles(command, result, "", oldName)
+			return fmt.Errorf(`%s is removed and denied, and %s has no vote: run "rootcast member add %[2]s", with --spare if the voters %q suffice`,
+				oldName, successor.Name, result.Voters)
 		}
 		recordRoles(command, result, successor.Name, oldName)
 		return printChange(command, result, fmt.Sprintf("Replaced member %s by %s. %s", oldName, successor.Name, describeRetirement(oldName)),
@@ -142,7 +146,7 @@ func prepareReplacement(ctx context.Context, command *cobra.Command, admin *admi
 	if argument == successor.Name {
 		return successor, nil
 	}
-	return successor, prepareMember(command, cluster, successor)
+	return successor, prepareMember(command, successor)
 }
 
 // checkDenialSupport precedes a removal that denyRemovedMember is to follow.
@@ -150,13 +154,7 @@ func checkDenialSupport(ctx context.Context, command *cobra.Command, admin *admi
 	if _, err := credentials.LoadAuthority(config.CredentialsDirectory(getClusterFile(command))); err != nil {
 		return nil, fmt.Errorf("denying a certificate needs the authority's key: %w", err)
 	}
-	if memberNames, err = admin.ListMemberNames(ctx); err == nil {
-		// After the removal, a broker that knew no other member would be absent from the survey.
-		if advice := describeBrokersWithoutRoster(ctx, admin, getClusterFile(command)); advice != "" {
-			command.PrintErrf("This change needs one more step once it has completed. %s\n", advice)
-		}
-	}
-	return memberNames, err
+	return admin.ListMemberNames(ctx)
 }
 
 func newMemberRemoveCommand() *cobra.Command {
@@ -193,7 +191,7 @@ The command is safe to interrupt and to repeat.`,
 		changedMessage := "Removed member " + name + "."
 		unchangedMessage := fmt.Sprintf("%q is not a member, so nothing changed.", name)
 		if *shouldDeny {
-			if err := denyRemovedMember(ctx, command, name); err != nil {
+			if err := denyRemovedMember(ctx, command, admin, name); err != nil {
 				return err
 			}
 			recordRoles(command, result, "", name)

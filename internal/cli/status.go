@@ -186,6 +186,11 @@ func printStatusTable(output io.Writer, status statusOutput) error {
 	text += formatMemory(status.Memory)
 	text += formatRecovery(status.Status)
 	text += formatSlowMembers(status.Members)
+	for _, member := range status.Members {
+		if member.Predecessor != "" {
+			text += fmt.Sprintf("replacement\t%s is to replace %s\n", member.Name, member.Predecessor)
+		}
+	}
 	text += "\nMEMBER\tROLE\tVERSION\tROOT HASH\tVOTER\tADDRESS\n"
 	for _, member := range status.Members {
 		if member.RootHash == "" {

@@ -172,7 +172,7 @@ func checkReports(reports []memberReport, fileGeneration uint64) error {
 		return err
 	}
 	var failures []error
-	voterCount, answerCount := 0, 0
+	var voterCount, answerCount, nonVoterCount, successorCount int
 	for _, report := range reports {
 		if err := admin.CheckGenerationSupport(report.findRow(report.Name)); err != nil {
 			return fmt.Errorf("nothing changed: %w", err)
@@ -180,6 +180,11 @@ func checkReports(reports []memberReport, fileGeneration uint64) error {
 			voterCount++
 			if report.err == nil {
 				answerCount++
+			} else if isNonVoter, hasSilentPredecessor := classifySilentMember(report.Name, reports); isNonVoter {
+				nonVoterCount++
+				if hasSilentPredecessor {
+					successorCount++
+				}
 			}
 		}
 		// A spare that does not answer may have become a voter.
@@ -187,11 +192,34 @@ func checkReports(reports []memberReport, fileGeneration uint64) error {
 			failures = append(failures, errors.New("  member "+report.Name+": "+report.err.Error())) // A refusal is not retryable.
 		}
 	}
-	if voterCount-len(failures) <= voterCount/2 {
+	// The file lists a voter from before its promotion until after its removal. The answers that exclude one may come from old
+	// disks, so the silent members must also be no majority with it. A successor and its predecessor have one vote between them.
+	isMajority := voterCount-len(failures) > (voterCount-nonVoterCount)/2
+	if !isMajority || len(failures)-successorCount > (voterCount-successorCount)/2 {
 		return fmt.Errorf("nothing changed: %d of %d voters answer, by the roles in the cluster file, and a majority is required, "+
 			"plus one for each spare that does not answer; start the others, with empty data directories if need be\n%w", answerCount, voterCount, errors.Join(failures...))
 	}
 	return nil
+}
+
+// classifySilentMember reports whether all answering members with a log, of which there must be one, know that the member called name
+// is neither a voter nor a spare, and whether they also know it as the successor of a member that does not answer.
+func classifySilentMember(name string, reports []memberReport) (isNonVoter, hasSilentPredecessor bool) {
+	hasSilentPredecessor = true
+	for _, report := range reports {
+		if report.findRow(report.Name).LogEnd.StoreID == "" {
+			continue
+		}
+		row := report.findRow(name)
+		if row.IsVoter || row.IsSpare {
+			return false, false
+		}
+		isNonVoter = true
+		hasSilentPredecessor = hasSilentPredecessor && slices.ContainsFunc(reports, func(other memberReport) bool {
+			return other.Name == row.Predecessor && other.err != nil
+		})
+	}
+	return isNonVoter, hasSilentPredecessor
 }
 
 // newLeaderError refuses a forced recovery beside leader, whose store may be the newer one even if other members hold another.

@@ -66,3 +66,38 @@ func TestForceRecoverAdvisesEmptyingOnlyVoterOfOtherStore(t *testing.T) {
 		}
 	}
 }
+
+func TestForceRecoverDiscountsSilentNonVoters(t *testing.T) {
+	// The file lists every name as a voter. Each running member knows voters, and the others as learners, with the predecessor after "<".
+	for _, test := range []struct {
+		voters, running, silent string
+		isAccepted              bool
+	}{
+		{"a b c", "b c", "a d", true},
+		{"a", "a", "b", true},
+		{"a b c d e", "c d e", "a b f<a g<b", true},
+		{"a b c d", "b c", "a d", false},
+		{"a b c", "c", "a b d<a", false},
+		{"a", "a", "b c", false},
+		{"a b c", "b c", "a d<a e<b f", false},
+	} {
+		var rows []kv.MemberStatus
+		for entry := range strings.FieldsSeq(test.running + " " + test.silent) {
+			name, predecessor, _ := strings.Cut(entry, "<")
+			row := buildRow(name, kv.RoleRecovering, "1", 5)
+			row.IsVoter, row.Predecessor = strings.Contains(test.voters, name), predecessor
+			rows = append(rows, row)
+		}
+		var reports []memberReport
+		for _, row := range rows {
+			report := memberReport{Member: config.Member{Name: row.Name}, rows: rows}
+			if !strings.Contains(test.running, row.Name) {
+				report.rows, report.err = nil, errors.New("connection refused")
+			}
+			reports = append(reports, report)
+		}
+		if err := checkReports(reports, 0); (err == nil) != test.isAccepted {
+			t.Errorf("%+v: error is %v", test, err)
+		}
+	}
+}

@@ -71,18 +71,26 @@ func continueRequest(request admin.Request, progress admin.ChangeProgress) admin
 	return request
 }
 
-// completeChange repeats request until it is complete, and only in the store that has answered first. A restore may replace that while the change waits.
+// bindStore confines all later requests to the store that has answered first. A restore may replace that while a command waits.
+func (c *Client) bindStore() {
+	if stamp := c.roster.lastStamp.Load(); c.boundStore == 0 && stamp != nil && stamp.AcceptsCondition {
+		c.boundStore = stamp.Store
+	}
+}
+
+// BindToStoreOf confines c to the store in which other has changed the members.
+func (c *Client) BindToStoreOf(other *Client) { c.boundStore = cmp.Or(other.boundStore, c.boundStore) }
+
+// completeChange repeats request until it is complete.
 func (c *Client) completeChange(ctx context.Context, request admin.Request, reportWait WaitReporter) (ChangeResult, error) {
 	c.replyTimeout = changeReplyTimeout
-	defer func() { c.replyTimeout, c.boundStore = 0, 0 }()
+	defer func() { c.replyTimeout = 0 }()
 	lastWaiting, refusalCount := "", 0
 	for hasChanged := false; ; hasChanged = true {
 		var progress admin.ChangeProgress
 		err := c.callLeader(ctx, request, decodeResult(&progress))
-		if stamp := c.roster.lastStamp.Load(); err == nil && c.boundStore == 0 && stamp != nil && stamp.AcceptsCondition {
-			c.boundStore = stamp.Store
-		}
 		if err == nil {
+			c.bindStore()
 			request = continueRequest(request, progress)
 		}
 		refusalCount++

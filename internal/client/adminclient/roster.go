@@ -125,13 +125,14 @@ func (c *Client) learnRoster(ctx context.Context) {
 	_ = c.callLeader(ctx, admin.RosterRequest{}, nil)
 }
 
-// ListMemberNames asks the leader. It fails unless the store's feature level allows spares, replacements and denials.
+// ListMemberNames asks the leader, and binds c to its store. It fails unless the store's feature level allows spares, replacements and denials.
 func (c *Client) ListMemberNames(ctx context.Context) ([]string, error) {
 	roster := new(wire.Roster)
 	err := c.callLeader(ctx, admin.RosterRequest{}, decodeResult(roster))
 	if errors.Is(err, kv.ErrInvalidArgument) && !strings.Contains(err.Error(), admin.RosterLevelAdvice) {
 		err = fmt.Errorf("%s (%w)", admin.RosterLevelAdvice, err)
 	}
+	c.bindStore()
 	return wire.ListNames(roster.Members), err
 }
 

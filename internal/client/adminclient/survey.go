@@ -3,10 +3,7 @@ package adminclient
 import (
 	"context"
 	"crypto/tls"
-	"maps"
 	"net"
-	"slices"
-	"sync"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -15,42 +12,7 @@ import (
 	"holloway.example/rootcast/internal/platform/poll"
 )
 
-// ListBrokersWithoutRoster returns the sorted names of the connected brokers that learn neither members nor denials
-// from the store: those of release 0.8.0, and those below one. It waits at most statusTimeout for silent nodes.
-func (c *Client) ListBrokersWithoutRoster(ctx context.Context) []string {
-	var surveys sync.WaitGroup
-	var mutex sync.Mutex
-	found := map[string]bool{}
-	for _, member := range c.listMembers(false) {
-		surveys.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-			defer cancel()
-			// A node's answer follows the announcements of its children, so the survey is complete once none is awaited.
-			awaited, answered := map[string]bool{"": true}, map[string]bool{}
-			c.surveyMember(ctx, member, 0, func(result wire.SurveyResult) {
-				if result.State != wire.SurveyAnswered {
-					if !answered[result.Name] {
-						awaited[result.Name] = true
-					}
-					return
-				}
-				if result.Name != "" && (result.Release == "" || result.Release == kv.ReleaseBeforeRoster) {
-					mutex.Lock()
-					found[result.Name] = true
-					mutex.Unlock()
-				}
-				answered[result.Name] = true
-				if delete(awaited, result.Name); len(awaited) == 0 {
-					cancel()
-				}
-			})
-		})
-	}
-	surveys.Wait()
-	return slices.Sorted(maps.Keys(found))
-}
-
-// surveyMember repeatedly passes the results of member, which has no name, and of the brokers below it to onResult, while member serves store, or any store if that is zero.
+// surveyMember repeatedly passes the results of member, which has no name, and of the brokers below it to onResult, while member serves store.
 // A broker answers only its parent, and a server closes all connections when its store changes.
 func (c *Client) surveyMember(ctx context.Context, member config.Member, store kv.StoreID, onResult func(wire.SurveyResult)) {
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: c.tlsConfig.Clone()}
@@ -82,7 +44,7 @@ func (c *Client) surveyMember(ctx context.Context, member config.Member, store k
 		var welcome wire.Welcome
 		var report wire.SurveyReport
 		messageType, _, body, err := wire.SplitFrame(frame)
-		if err != nil || messageType == wire.TypeWelcome && (new(wire.Codec).Parse(body, &welcome) != nil || store != 0 && welcome.Store != store) ||
+		if err != nil || messageType == wire.TypeWelcome && (new(wire.Codec).Parse(body, &welcome) != nil || welcome.Store != store) ||
 			messageType == wire.TypeSurveyReport && new(wire.Codec).Parse(body, &report) != nil {
 			return
 		}

@@ -20,7 +20,7 @@ import (
 const (
 	probeTicks, probeChecksPerTick = base.RetryTicks, 10
 	waitingForCommit               = "the change to be committed"
-	waitingForSwap                 = "a replaced voter to be demoted"
+	waitingForSwap                 = "a replaced voter to be demoted or removed"
 )
 
 // writeProbe is an empty entry that shows which disks work. In an idle store, a member whose disk hangs counts as caught up.
@@ -37,6 +37,7 @@ type changeStep struct {
 	matchIndexes map[uint64]uint64
 	status       kv.Status
 	probe        *writeProbe
+	spares       *spareMonitor
 	// isProbing means that the step was refused only because too few voters have acknowledged probe.
 	isProbing bool
 	// addedID is admin.ChangeProgress.AddedID.
@@ -95,7 +96,7 @@ func (s *Server) evaluateChange(requester changeRequester, status kv.Status, pro
 		return
 	}
 	step := newChangeStep(node, &s.Pipeline.Applied.Snapshot, status)
-	step.probe = probe
+	step.probe, step.spares = probe, &s.spares
 	waiting, err := requester.advance(step)
 	if step.isProbing && requester.isWaiting() && s.TickCount < probe.tick+probeTicks {
 		s.Loop.NewTimer(func() { s.evaluateChange(requester, status, probe) }).Reset(s.Config.TickInterval / probeChecksPerTick)
@@ -152,15 +153,17 @@ func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
 	case request.IsSpare && s.checkRosterLevel() != nil:
 		return "", s.checkRosterLevel()
 	case member.RaftID == 0:
-		return s.addLearner(request)
+		return s.addLearner(membership.Member{Name: request.Name, Address: request.Address, IsSpare: request.IsSpare})
 	case s.checkAddress(member, request.Address) != nil:
 		return "", s.checkAddress(member, request.Address)
 	case member.IsOutgoing():
 		return waitingForSwap, nil
-	case member.IsVoter && request.IsLearner:
-		return "", newChangeRefusal("member %q is a voter: remove it, and add it again as a learner or a spare with an empty data directory", member.Name)
+	case member.IsVoter && request.IsLearner && !request.IsSpare: // The leader may have promoted a spare since the last attempt.
+		return "", newChangeRefusal("member %q is a voter: remove it, and add it again as a learner with an empty data directory", member.Name)
 	case member.IsVoter:
 		return s.pollDurableCommit(request.Name), nil
+	case member.PredecessorID != 0 && (request.IsLearner || s.Members.FindID(member.PredecessorID).RaftID != 0):
+		return "", s.newReplacementRefusal(member)
 	case request.IsLearner && request.IsSpare != member.IsSpare:
 		return s.setSpare(member, request.IsSpare)
 	case (!request.IsLearner || request.IsSpare) && s.checkMemory(member.Name) != nil:
@@ -170,8 +173,7 @@ func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
 	case request.IsLearner:
 		return s.pollDurableCommit(request.Name), nil
 	}
-	member.IsVoter, member.IsSpare = true, false
-	return s.startChange(raftpb.ConfChangeAddNode, member, s.Members.PutMembers(member))
+	return s.promoteLearner(member)
 }
 
 // followAddedMember refuses a request whose earlier attempt has added name as earlierID, if that member has been removed since.
@@ -187,19 +189,19 @@ func (s *changeStep) followAddedMember(name string, earlierID uint64) error {
 	return nil
 }
 
-func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {
+func (s *changeStep) addLearner(learner membership.Member) (string, error) {
 	other := s.Members.FindMember(func(member membership.Member) bool {
-		return strings.EqualFold(member.Name, request.Name) || strings.EqualFold(member.FindAddress(&s.Config), request.Address)
+		return strings.EqualFold(member.Name, learner.Name) || strings.EqualFold(member.FindAddress(&s.Config), learner.Address)
 	})
 	switch {
-	case request.Name == "" || request.Address == "":
-		return "", newChangeRefusal("name is %q and address is %q: expected both", request.Name, request.Address)
+	case learner.Name == "" || learner.Address == "":
+		return "", newChangeRefusal("name is %q and address is %q: expected both", learner.Name, learner.Address)
 	case other.RaftID != 0:
-		return "", newChangeRefusal("member %q at %q has the name or the address of %q: remove it first", other.Name, other.FindAddress(&s.Config), request.Name)
+		return "", newChangeRefusal("member %q at %q has the name or the address of %q: remove it first", other.Name, other.FindAddress(&s.Config), learner.Name)
 	case len(s.Members.List) >= base.MaxMemberCount:
 		return "", newChangeRefusal("member count is %d, which is the limit", len(s.Members.List))
 	}
-	learner := membership.Member{Name: request.Name, RaftID: s.Members.NextID, Address: request.Address, IsSpare: request.IsSpare}
+	learner.RaftID = s.Members.NextID
 	return s.startChange(raftpb.ConfChangeAddLearnerNode, learner, s.Members.PutMembers(learner))
 }
 
@@ -229,7 +231,7 @@ func (s *changeStep) startChange(kind raftpb.ConfChangeType, subject membership.
 	}
 	if s.Changer.HasPendingChange() {
 		if s.Changer.Subject != subject.Name && s.Changer.Subject != "" {
-			return "", newChangeRefusal("a change of member %q is not committed yet: members change one at a time", s.Changer.Subject)
+			return "", newLagRefusal("a change of member %q is not committed yet: members change one at a time", s.Changer.Subject)
 		}
 		return waitingForCommit, nil
 	}

@@ -1,7 +1,6 @@
 package adminserver
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,12 +26,14 @@ type spareMonitor struct {
 	// Followers count too, so that an election does not restart the delay.
 	failedTicks map[uint64]int
 	// members is the membership at the last tick.
-	members                          membership.Set
+	members membership.Set
+	// retiringID is the old voter of the last replacement that this leader could not record, below feature level 8.
+	retiringID                       uint64
 	isEvaluating                     bool
 	nextAttemptTick, nextWarningTick int
 }
 
-// TickSpares makes a leader take the next step of replacing a voter.
+// TickSpares makes a leader take the next step of replacing a failed voter, or of a recorded replacement.
 func (s *Server) TickSpares() {
 	node, monitor := s.Supervisor.Node, &s.spares
 	if !s.Supervisor.IsServing || node.LeaderID == 0 {
@@ -41,9 +42,9 @@ func (s *Server) TickSpares() {
 	s.reportPromotions(node.Members)
 	s.countFailedTicks(node)
 	needsSpare := s.findFailedVoter(node.Members).RaftID != 0 || node.Members.CountVoters() == minSwapVoterCount-1
-	isDue := node.Members.FindOutgoing().RaftID != 0 || needsSpare && node.Members.ListSpares() != nil
-	if node.IsLeader() && node.Members.ListSpares() != nil && s.Pipeline.Applied.Snapshot.Index == node.Members.Position.Index {
-		node.ProposeEmptyEntry() // As in pollDurableCommit: after a power loss, no recovery then awaits the demoted voter.
+	isDue := node.Members.FindOutgoing().RaftID != 0 || node.Members.HasReplacement() || needsSpare && node.Members.ListSpares() != nil
+	if node.IsLeader() && node.Members.Version > 0 && s.Pipeline.Applied.Snapshot.Index == node.Members.Position.Index {
+		node.ProposeEmptyEntry() // As in pollDurableCommit: after a power loss, no recovery then awaits a former voter.
 	}
 	if !isDue || !node.IsLeader() || node.Changer.HasPendingChange() || monitor.isEvaluating || s.TickCount < monitor.nextAttemptTick {
 		return
@@ -98,12 +99,32 @@ func (s *Server) findFailedVoter(members membership.Set) membership.Member {
 }
 
 func (s *Server) advanceSwap(step *changeStep) (string, error) {
-	failed := s.findFailedVoter(step.Members)
-	switch outgoing := step.Members.FindOutgoing(); {
-	case step.Changer.HasPendingChange():
+	if step.Changer.HasPendingChange() {
 		return waitingForCommit, nil
-	case outgoing.RaftID != 0:
+	} else if outgoing := step.Members.FindOutgoing(); outgoing.RaftID != 0 {
 		return step.demoteVoter(outgoing)
+	}
+	// A replacement that is waiting or refused delays neither another one, nor the promotion of a spare.
+	var refusals []error
+	for _, successor := range step.Members.List {
+		if successor.PredecessorID == 0 {
+			continue
+		}
+		waiting, err := step.advanceReplacement(step.Members.FindID(successor.PredecessorID), successor)
+		if waiting == waitingForCommit || step.isProbing {
+			return waiting, err
+		}
+		refusals = append(refusals, err)
+	}
+	waiting, err := s.promoteNeededSpare(step)
+	return waiting, errors.Join(append(refusals, err)...)
+}
+
+func (s *Server) promoteNeededSpare(step *changeStep) (string, error) {
+	failed := s.findFailedVoter(step.Members)
+	switch {
+	case step.Members.ListSpares() == nil:
+		return "", nil
 	case step.Members.CountVoters() == minSwapVoterCount-1:
 		return step.promoteThirdVoter()
 	case failed.RaftID == 0 || step.isCaughtUp(failed) || step.Members.CountVoters() < minSwapVoterCount:
@@ -128,7 +149,7 @@ func (s *Server) finishSwapStep(progress admin.ChangeProgress, err error) {
 	s.spares.nextAttemptTick = s.TickCount + base.RetryTicks
 	if err != nil && s.TickCount >= s.spares.nextWarningTick {
 		s.spares.nextWarningTick = s.TickCount + spareWarningTicks
-		s.Logger.Warn("cannot promote a spare or demote a voter yet", "error", err)
+		s.Logger.Warn("cannot promote a spare or replace a member yet", "error", err)
 	}
 }
 
@@ -137,7 +158,9 @@ func (s *changeStep) selectSpare() (best membership.Member, err error) {
 	refusals := []error{errors.New("no spare is usable")}
 	for _, raftID := range s.Members.ListSpares() {
 		spare := s.Members.FindID(raftID)
-		if err := s.checkMemory(spare.Name); err != nil {
+		if spare.PredecessorID != 0 {
+			refusals = append(refusals, errors.New(s.describeReplacement(spare)))
+		} else if err := s.checkMemory(spare.Name); err != nil {
 			refusals = append(refusals, err)
 		} else if !s.isCaughtUp(spare) {
 			refusals = append(refusals, errors.New(s.describeLag(spare)))
@@ -153,8 +176,8 @@ func (s *changeStep) selectSpare() (best membership.Member, err error) {
 
 // promoteInPlaceOf promotes learner, and marks voter as outgoing in the same change.
 func (s *changeStep) promoteInPlaceOf(learner, voter membership.Member) (string, error) {
-	learner.IsVoter, learner.IsSpare, voter.IsSpare = true, false, true
-	return s.startChange(raftpb.ConfChangeAddNode, learner, s.Members.PutMembers(learner, voter))
+	voter.IsSpare = true
+	return s.promoteLearner(learner, voter)
 }
 
 // promoteThirdVoter follows the removal of one of three voters, which the administrator may still have taken for a spare.
@@ -163,55 +186,39 @@ func (s *changeStep) promoteThirdVoter() (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("two voters tolerate no failure: %w", err)
 	}
-	spare.IsVoter, spare.IsSpare = true, false
-	return s.startChange(raftpb.ConfChangeAddNode, spare, s.Members.PutMembers(spare))
+	// The spare takes the vote that a removed voter's successor awaits, so the two exchange their roles.
+	successor := s.Members.FindMember(func(member membership.Member) bool {
+		return member.PredecessorID != 0 && s.Members.FindID(member.PredecessorID).RaftID == 0
+	})
+	if successor.RaftID == 0 {
+		return s.promoteLearner(spare)
+	}
+	successor.IsSpare, successor.PredecessorID = true, 0
+	return s.promoteLearner(spare, successor)
+}
+
+// promoteLearner adds a voter, and stores others in the same change.
+func (s *changeStep) promoteLearner(learner membership.Member, others ...membership.Member) (string, error) {
+	learner.IsVoter, learner.IsSpare = true, false
+	if s.Members.FindID(learner.PredecessorID).RaftID == 0 {
+		learner.PredecessorID = 0
+	}
+	return s.startChange(raftpb.ConfChangeAddNode, learner, s.Members.PutMembers(append(others, learner)...))
 }
 
 // minSwapVoterCount is the least number of voters that a demotion leaves. A change that leaves two must be committed
 // by both, which the leaving member ensures by never appending it. So that member cannot stay as a learner.
 const minSwapVoterCount = 3
 
-// demoteVoter completes promoteInPlaceOf. Only an administrator's replacement starts with fewer than minSwapVoterCount voters.
+// demoteVoter completes promoteInPlaceOf. It removes the old voter of an administrator's replacement, which as a spare could be promoted again.
+// Only such a replacement starts with fewer than minSwapVoterCount voters.
 func (s *changeStep) demoteVoter(outgoing membership.Member) (string, error) {
-	if s.Members.CountVoters() <= minSwapVoterCount {
+	if s.Members.FindSuccessor(outgoing).IsVoter || outgoing.RaftID == s.spares.retiringID || s.Members.CountVoters() <= minSwapVoterCount {
 		return s.startChange(raftpb.ConfChangeRemoveNode, outgoing, s.Members.RemoveMember(outgoing.Name))
 	}
 	spare := outgoing
 	spare.IsVoter = false
 	return s.startChange(raftpb.ConfChangeAddLearnerNode, outgoing, s.Members.PutMembers(spare))
-}
-
-func (s *changeStep) replaceMember(request admin.ReplaceRequest) (string, error) {
-	old, successor := s.Members.FindName(request.OldName), s.Members.FindName(request.Name)
-	if err := cmp.Or(s.checkRosterLevel(), s.checkAddress(successor, request.Address), s.followAddedMember(request.Name, request.AddedID)); err != nil {
-		return "", err
-	}
-	switch {
-	case request.OldName == request.Name:
-		return "", newChangeRefusal("member %q cannot replace itself", request.Name)
-	case old.RaftID == 0 && successor.RaftID == 0:
-		return "", newChangeRefusal("%q is not a member, so %q cannot replace it", request.OldName, request.Name)
-	case old.RaftID == 0:
-		return s.pollDurableCommit(request.OldName), nil
-	case successor.RaftID == 0:
-		return s.addLearner(admin.AddRequest{Name: request.Name, Address: request.Address})
-	case old.IsOutgoing() || successor.IsOutgoing():
-		return waitingForSwap, nil
-	case old.IsVoter && successor.IsVoter:
-		return "", newChangeRefusal("members %q and %q are both voters: expected a new member, a spare or a learner as the second; "+
-			`to finish an interrupted replacement, run "rootcast member remove %[1]s --deny"`, old.Name, successor.Name)
-	case successor.IsVoter:
-		return s.startChange(raftpb.ConfChangeRemoveNode, old, s.Members.RemoveMember(old.Name))
-	case (old.IsVoter || old.IsSpare) && s.checkMemory(successor.Name) != nil:
-		return "", s.checkMemory(successor.Name)
-	case !s.isCaughtUp(successor):
-		return s.describeCatchUp(successor), nil
-	case old.IsVoter:
-		return s.promoteInPlaceOf(successor, old)
-	case old.IsSpare && !successor.IsSpare:
-		return s.setSpare(successor, true)
-	}
-	return s.startChange(raftpb.ConfChangeRemoveNode, old, s.Members.RemoveMember(old.Name))
 }
 
 func (s *changeStep) setSpare(learner membership.Member, isSpare bool) (string, error) {

@@ -19,7 +19,8 @@ const (
 	initialFormat   = 1
 	changedFormat   = 2
 	storeListFormat = 3 // release 0.7.0 and 0.8.0 wrote it, with a list of stores for some members
-	NewestFormat    = 4 // has spares or denials, which need feature level 7
+	spareFormat     = 4 // has spares or denials, which need feature level 7
+	NewestFormat    = 5 // has a replacement, which needs feature level 8
 )
 
 // Member is one element of a Set.
@@ -31,6 +32,9 @@ type Member struct {
 	IsSpare bool
 	// Address is empty if each member takes it from its own cluster file, as at version 0.
 	Address string
+	// PredecessorID, unless zero, is the Raft ID of the member that this one is to replace. If the Set
+	// lacks that member, it was removed as a voter, and this one has yet to get its vote.
+	PredecessorID uint64
 }
 
 // FindAddress returns the member's address, or "" if neither its membership nor the cluster file has one.
@@ -67,9 +71,12 @@ func New(peers []base.Peer) Set {
 // Code implements wire.Layout.
 func (m *Set) Code(c *wire.Codec) {
 	format := uint8(initialFormat)
-	if len(m.Denials) > 0 || slices.ContainsFunc(m.List, func(member Member) bool { return member.IsSpare }) {
+	switch {
+	case m.HasReplacement():
 		format = NewestFormat
-	} else if m.Version > 0 {
+	case len(m.Denials) > 0 || slices.ContainsFunc(m.List, func(member Member) bool { return member.IsSpare }):
+		format = spareFormat
+	case m.Version > 0:
 		format = changedFormat
 	}
 	wire.Uint(c, &format)
@@ -81,6 +88,9 @@ func (m *Set) Code(c *wire.Codec) {
 			c.String(&member.Address)
 		}
 		if format == NewestFormat {
+			c.Uint64(&member.PredecessorID)
+		}
+		if format >= spareFormat {
 			c.Bool(&member.IsSpare)
 		} else if hasList := false; format == storeListFormat {
 			if c.Bool(&hasList); hasList {
@@ -93,7 +103,7 @@ func (m *Set) Code(c *wire.Codec) {
 			c.Uint64(field)
 		}
 	}
-	if format == NewestFormat {
+	if format >= spareFormat {
 		m.Denials.Code(c)
 	}
 }
@@ -132,16 +142,20 @@ func DecodeChange(entry *raftpb.Entry) (*raftpb.ConfChange, Set, error) {
 func (m Set) PutMembers(members ...Member) Set {
 	next := m.createNext()
 	for _, member := range members {
-		next.List = next.RemoveMember(member.Name).List
+		next.List = slices.DeleteFunc(next.List, func(other Member) bool { return other.Name == member.Name })
 		next.List, next.NextID = append(next.List, member), max(next.NextID, member.RaftID+1)
 	}
 	slices.SortFunc(next.List, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
 	return next
 }
 
-// RemoveMember returns the next version, without the member called name.
+// RemoveMember returns the next version, without the member called name. That completes its replacement, unless the successor awaits its vote.
 func (m Set) RemoveMember(name string) Set {
-	next := m.createNext()
+	next, removed := m.createNext(), m.FindName(name)
+	if successor := m.FindSuccessor(removed); successor.RaftID != 0 && (successor.IsVoter || !removed.IsVoter || removed.IsOutgoing()) {
+		successor.PredecessorID, successor.IsSpare = 0, successor.IsSpare || removed.IsSpare && !successor.IsVoter
+		next = m.PutMembers(successor)
+	}
 	next.List = slices.DeleteFunc(next.List, func(member Member) bool { return member.Name == name })
 	return next
 }
@@ -159,6 +173,16 @@ func (m Set) createNext() Set {
 
 // FindOutgoing returns the member that IsOutgoing, of which there is at most one, or the zero value.
 func (m Set) FindOutgoing() Member { return m.FindMember(Member.IsOutgoing) }
+
+// HasReplacement reports whether any member has a PredecessorID.
+func (m Set) HasReplacement() bool {
+	return slices.ContainsFunc(m.List, func(member Member) bool { return member.PredecessorID != 0 })
+}
+
+// FindSuccessor returns the member that is to replace old, of which there is at most one, or the zero value.
+func (m Set) FindSuccessor(old Member) Member {
+	return m.FindMember(func(member Member) bool { return old.RaftID != 0 && member.PredecessorID == old.RaftID })
+}
 
 // FindID returns the member with RaftID, or the zero value.
 func (m Set) FindID(raftID uint64) Member {

@@ -80,7 +80,7 @@ func (c *Collector) describeMember() kv.MemberStatus {
 	status := kv.MemberStatus{
 		Name: c.Config.Name, Version: c.applied.Snapshot.Version, RootHash: hex.EncodeToString(root[:]),
 		MemoryLimit: c.Config.Memory.GetLimit(),
-		Counters:    c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel), SupportsForcedUpgrade: true,
+		Counters:    c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel),
 	}
 	status.CurrentGeneration, status.HasLostCommit = c.supervisor.GetCurrentGeneration(), c.supervisor.HasLostCommit()
 	status.LacksDisks = c.supervisor.LacksDisks()
@@ -167,6 +167,7 @@ func (c *Collector) finishStatus(query *statusQuery) {
 			answer = kv.MemberStatus{Name: member.Name, Role: kv.RoleUnreachable}
 		}
 		answer.Address, answer.IsVoter, answer.IsSpare = member.FindAddress(&c.Config), member.IsVoter, member.IsSpare && !member.IsVoter
+		answer.Predecessor = c.network.Known.FindID(member.PredecessorID).Name
 		status.Members = append(status.Members, answer)
 	}
 	markOtherStores(status.Members, own.LogEnd.StoreID)

@@ -3,7 +3,7 @@ package admin
 // ChangeProgress is the leader's answer to an AddRequest, ReplaceRequest, RemoveRequest or TransferRequest that it did not refuse.
 //
 // Each of those states a goal, and the leader takes at most one step towards it. The administrator repeats
-// the request until it is complete, so the leader keeps no state for it, and an interrupted command can run again.
+// the request until it is complete, so an interrupted command can run again.
 // A refusal has kv.CodeConditionFailed if a brief delay of one member can cause it.
 type ChangeProgress struct {
 	// Waiting says what must happen next. It is empty once the request is complete.
@@ -24,18 +24,17 @@ type AddRequest struct {
 	Name      string `json:"name"`
 	Address   string `json:"address"`
 	IsLearner bool   `json:"is_learner"`
-	// IsSpare implies IsLearner. The leader promotes a spare in place of a failed voter.
+	// IsSpare implies IsLearner. The leader promotes a spare in place of a failed voter, so a voter also completes the request.
 	IsSpare bool `json:"is_spare,omitempty"`
 	// AddedID is that of the last ChangeProgress.
 	AddedID uint64 `json:"added_id,omitempty"`
-	// EarlierStores is ignored. The command of release 0.8.0 sends it to any member once a leader of that release has answered.
-	EarlierStores []uint64 `json:"earlier_stores,omitempty"`
 }
 
 // Kind implements Request.
 func (AddRequest) Kind() string { return "add-member" }
 
 // ReplaceRequest adds a learner unless Name is a member, gives it the role of OldName once it has caught up, and removes OldName.
+// From feature level 8, the leader records that in the membership, and completes it without further requests.
 type ReplaceRequest struct {
 	OldName string `json:"old_name"`
 	Name    string `json:"name"`

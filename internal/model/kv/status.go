@@ -57,10 +57,10 @@ type MemberStatus struct {
 	IsVoter bool   `json:"voter"`
 	// IsSpare is set for a learner that the leader promotes in place of a failed voter.
 	IsSpare bool `json:"spare,omitempty"`
+	// Predecessor names the member that this one is to replace.
+	Predecessor string `json:"predecessor,omitempty"`
 	// SupportedFeatureLevel is the highest level of the member's release.
 	SupportedFeatureLevel uint32 `json:"supported_feature_level,omitempty"`
-	// SupportsForcedUpgrade is set from release 0.8.0. It is all that tells a member of that release from one of 0.7.0.
-	SupportsForcedUpgrade bool `json:"supports_forced_upgrade,omitempty"`
 	// LogEnd is zero for a member that is unreachable or has no log.
 	LogEnd LogEnd `json:"log_end,omitzero"`
 	// CurrentGeneration is the highest generation of a store that the member knows to have been in use.
@@ -71,7 +71,7 @@ type MemberStatus struct {
 	HasLostCommit bool `json:"lost_commit,omitempty"`
 	// LacksDisks means that all voters answer the member, and too few of them have a disk that a recovery can trust.
 	LacksDisks bool `json:"lacks_disks,omitempty"`
-	// MemoryLimit is the member's own. It is zero for an unreachable member, and for one of release 0.8.0.
+	// MemoryLimit is the member's own. It is zero for an unreachable member.
 	MemoryLimit MemoryLimit `json:"memory_limit,omitzero"`
 	// Credentials is nil for an unreachable member.
 	Credentials *Expiry `json:"credentials,omitempty"`

@@ -13,11 +13,15 @@ var (
 	roleLinePattern    = regexp.MustCompile(`(?im)^[ \t]*["']?(?:learner|spare)["']?[ \t]*=.*\n`)
 )
 
-// SetMembers atomically makes the cluster file at path list members, and keeps all its other text.
-// Those that the file already lists must have their order and addresses, and precede the others.
-func SetMembers(path string, members []Member) error {
+// EditMembers atomically replaces the members of the cluster file at path by what edit makes of them, and keeps all its other text.
+// Those that the file already lists must keep their order and addresses, and precede the others. edit may run more than once.
+func EditMembers(path string, edit func([]Member) ([]Member, error)) error {
 	return editFile(path, func(contents []byte) ([]byte, error) {
 		previous, err := Parse(contents)
+		if err != nil {
+			return nil, err
+		}
+		members, err := edit(slices.Clone(previous.Members))
 		if err != nil || slices.Equal(previous.Members, members) {
 			return contents, err
 		}

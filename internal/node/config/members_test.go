@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestSetMembersKeepsOtherText(t *testing.T) {
+func TestEditMembersKeepsOtherText(t *testing.T) {
 	const head = "format = 1\nstore_id = \"0000000000000001\"\n"
 	const tail = "\n# The compute nodes.\n[[brokers]]\nnames = \"c[1-2]\"\n"
 	const before = head + `
@@ -48,8 +48,9 @@ spare = true
 		if err := os.WriteFile(path, []byte(test.before), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if err := SetMembers(path, test.members); (err == nil) != (test.message == "") || err != nil && !strings.Contains(err.Error(), test.message) {
-			t.Errorf("SetMembers returned %v for %q, expected %q", err, test.before, test.message)
+		err := EditMembers(path, func([]Member) ([]Member, error) { return test.members, nil })
+		if (err == nil) != (test.message == "") || err != nil && !strings.Contains(err.Error(), test.message) {
+			t.Errorf("EditMembers returned %v for %q, expected %q", err, test.before, test.message)
 		}
 		if actual, err := os.ReadFile(path); err != nil || string(actual) != test.after {
 			t.Errorf("the file is %q, %v; expected %q", actual, err, test.after)

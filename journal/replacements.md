@@ -1,0 +1,32 @@
+# Replacements of members
+
+## Problem
+
+Only the command knew that kv4 was to replace kv1. The store saw a learner, then an outgoing voter, then a spare.
+So the leader promoted the retired voter again, and a repeated command took the absence of kv1 for success.
+
+## Choice
+
+The successor's entry in the membership has the Raft ID of its predecessor, from the first change to the last. Each leader advances it once a second, with the function that serves the request.
+
+| Event | Result |
+|---|---|
+| The successor has caught up | It is promoted, and the old voter is marked as outgoing. The next change removes that, and clears the record |
+| The old voter is removed first | The record stays, and the successor is promoted alone |
+| A spare takes the old voter's vote first | The successor becomes a spare |
+| The successor is removed | The replacement is withdrawn |
+| A second replacement, or `member add`, names one of the two | It is refused. If it superseded the first, two waiting commands would undo each other forever |
+
+The denial stays with the command, because it needs the authority's key. So does the edit of the cluster file.
+
+## Rolling upgrades
+
+Release 0.9.0 cannot read the field, and a dead member keeps the store at level 7 until it is replaced. So the requests still advance a replacement, and below level 8 nothing else does.
+That leader remembers which voter it retires, and removes it. After an election in between, the voter becomes a spare, and the next request removes it.
+
+| Option | Outcome |
+|---|---|
+| Record only that the outgoing voter retires | One bit, but a removal of the old voter still loses the successor's role |
+| Record the role, and not the predecessor | The role changes if a spare is promoted meanwhile |
+| List the successor as `learner = true` until its promotion | A repeated `member add` takes its role from that line, and release 0.9.0 refuses a new key |
+| Let `force-recover` ignore every machine that the answering members know as a learner | The old disk of a sole voter knows its two later peers as learners, and would start a second store beside them |
