@@ -27,7 +27,7 @@ groups:
         annotations:
           summary: A spare has become a voter. Run "rootcast status" to see which member it replaced.
       - alert: RootcastFrequentElections
-        expr: sum(increase(rootcast_member_elections_total[15m])) > 3
+        expr: sum(increase(rootcast_member_elections_total[15m])) > 3.5 # increase() extrapolates
         labels: {severity: warning}
         annotations:
           summary: The members held {{ $value | humanize }} elections in 15 minutes.
@@ -119,7 +119,7 @@ groups:
         annotations:
           summary: '{{ $value }} nodes need over 250 ms to learn the latest version. Run "rootcast status --brokers".'
       - alert: RootcastFrequentParentChanges
-        expr: count(sum by (instance) (increase(rootcast_broker_parent_changes_total{reason=~"slow|silent"}[15m])) > 5) > 0
+        expr: count(sum by (instance) (increase(rootcast_broker_parent_changes_total{reason=~"slow|silent"}[15m])) > 5.5) > 0
         labels: {severity: warning}
         annotations:
           summary: '{{ $value }} brokers left a slow or silent parent over 5 times in 15 minutes. Run "rootcast status --brokers".'

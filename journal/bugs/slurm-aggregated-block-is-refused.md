@@ -4,5 +4,5 @@
 - **Trigger:** plain use, with `topology/block` and Slurm 24.11 or later. `scontrol` prints an `AggregatedBlock=` line for each union of blocks. That format is from Slurm's source (topology_block.c) and a public sample; no such Slurm was run.
 - **Symptom:** `line 3: unknown key "AggregatedBlock"`.
 - **Cause:** `slurmKeys` in internal/node/config/slurm.go:21 lacks the key.
-- **State:** open.
-- **Test:** the scenario of this name, which is expected to fail.
+- **Fix:** such lines are skipped. Rings and tori become racks, and a nested `Include` is relative to the first file, as in Slurm.
+- **Test:** `TestReadSlurmTopology`, `TestNestedIncludeIsRelativeToTheFirstFile`, and the scenario of this name.

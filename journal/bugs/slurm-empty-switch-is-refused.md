@@ -4,5 +4,5 @@
 - **Trigger:** plain use. Since 25.05, Slurm accepts a bare `SwitchName=burst`, which dynamic nodes join later. `scontrol` prints an empty `Nodes=` for it. Both facts are from Slurm's source (switch_record.c, topology_tree.c); no such Slurm was run.
 - **Symptom:** `switch "burst" has neither Nodes nor Switches` for the file, and `expected KEY=VALUE at "Nodes="` for the output.
 - **Cause:** internal/node/config/slurm.go:107 refuses the bare switch. The pattern at line 18 needs a value, and line 89 knows only `(null)`.
-- **State:** open.
-- **Test:** the scenario of this name, which is expected to fail.
+- **Fix:** a value may be empty, and a switch may have neither nodes nor switches.
+- **Test:** `TestReadSlurmTopology`, and the scenario of this name.

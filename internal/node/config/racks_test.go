@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"pgregory.net/rapid"
 
@@ -48,6 +49,10 @@ func TestReadSlurmTopology(t *testing.T) {
 		{"BOM and CRLF", "\ufeff" + strings.ReplaceAll(slurmTopology, "\n", "\r\n"), switches},
 		{"blocks", "BlockName=b1 Nodes=n[01-18]\nBlockName=empty\nBlockName=b2 Nodes=n[19-36]\nBlockSizes=18,36\n", "b1=n[01-18] b2=n[19-36]"},
 		{"empty switch", "SwitchName=s0 Nodes=n0\nSwitchName=s1 Level=0 Nodes=(null)\nSwitchName=top Nodes=n0 Switches=s[0-1]\n", "s0=n0"},
+		{"bare switch", "SwitchName=s0 Nodes = n0\nSwitchName=s1\nSwitchName=top Switches=s[0-1]\n", "s0=n0"},
+		{"empty values", "SwitchName=s0 Nodes=n0\nSwitchName=s1 Level=0 Nodes=\nSwitchName=top Nodes= Switches=s1\n", "s0=n0"},
+		{"aggregated block", "BlockName=b1 Nodes=n1\nBlockName=b2 Nodes=n2\nAggregatedBlock=b[1-2] BlockIndex=2 Nodes=n[1-2] BlockSize=2\n", "b1=n1 b2=n2"},
+		{"ring and torus", "RingName=r1 Nodes=n[1-2] RingSize=2\nTorusName=t1 Dims=1x1x2 Nodes=n[3-4]\n", "r1=n[1-2] t1=n[3-4]"},
 		{"scontrol", "SwitchName=s0 Level=0 LinkSpeed=1 Nodes=n[0-3]\nSwitchName=top Level=1 LinkSpeed=1 Nodes=n[0-3] Switches=s0\n", "s0=n[0-3]"},
 	} {
 		if actual, err := readRacks(t, test.contents); err != nil || actual != test.expected {
@@ -56,10 +61,24 @@ func TestReadSlurmTopology(t *testing.T) {
 	}
 }
 
+func TestNestedIncludeIsRelativeToTheFirstFile(t *testing.T) {
+	directory := t.TempDir()
+	files := fstest.MapFS{
+		"topology.conf": {Data: []byte("Include sub/a.conf")}, "sub/a.conf": {Data: []byte("Include sub/b.conf")},
+		"sub/b.conf": {Data: []byte("SwitchName=s0 Nodes=n0")},
+	}
+	if err := os.CopyFS(directory, files); err != nil {
+		t.Fatal(err)
+	}
+	if racks, err := config.ReadSlurmTopology(filepath.Join(directory, "topology.conf")); err != nil || len(racks) != 1 {
+		t.Errorf("racks are %+v with error %v, expected one", racks, err)
+	}
+}
+
 func TestSlurmTopologyErrorNamesTheCause(t *testing.T) {
 	for contents, expected := range map[string]string{
 		"# empty\n":                                      "no switch or block with Nodes",
-		"SwitchName=s0\nNodes=n1":                        `line 1: switch "s0" has neither`,
+		"SwitchName=s0\nNodes=n1":                        "line 2: expected SwitchName",
 		"SwitchName=s0 Nodes=n1\nNodes=n2":               "line 2: expected SwitchName",
 		"SwitchName=s0 Node=n1":                          `unknown key "Node"`,
 		"SwitchName=s0 Nodes=n1 nodes=n2":                `duplicate key "nodes"`,

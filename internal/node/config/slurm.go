@@ -15,24 +15,29 @@ import (
 const maxIncludeDepth = 16
 
 var (
-	slurmPairPattern    = regexp.MustCompile(`^(\w+)\s*=\s*(?:"([^"]*)"|([^\s"]+))(?:\s+|$)`)
+	// A value may be empty, so one without quotes has no "=".
+	slurmPairPattern    = regexp.MustCompile(`^(\w+)\s*=(?:\s*(?:"([^"]*)"|([^\s"=]+)))?(?:\s+|$)`)
 	slurmIncludePattern = regexp.MustCompile(`(?i)^include\s+(\S+)$`)
-	// The last three keys are in the output of "scontrol show topology".
-	slurmKeys = []string{"switchname", "switches", "nodes", "linkspeed", "blockname", "blocksizes", "level", "blockindex", "blocksize"}
+	slurmKeys           = []string{
+		"switchname", "switches", "nodes", "linkspeed", "blockname", "blocksizes", "ringname",
+		"level", "blockindex", "blocksize", "aggregatedblock", "ringsize", "torusname", "dims", // only in the output of "scontrol show topology"
+	}
 )
 
 // slurmTopology holds the lines of a topology.conf that have been read.
 type slurmTopology struct {
-	racks []Rack
+	// directory is that of the first file. Slurm resolves every relative Include in its configuration directory.
+	directory string
+	racks     []Rack
 	// definedNames holds every switch and block, and childSwitches the values of all Switches keys.
 	definedNames  map[string]bool
 	childSwitches []string
 	hostCount     int
 }
 
-// ReadSlurmTopology returns a rack for each leaf switch or block in the topology.conf at path, in file order.
+// ReadSlurmTopology returns a rack for each leaf switch, block, ring or torus in the topology.conf at path, in file order.
 func ReadSlurmTopology(path string) ([]Rack, error) {
-	topology := slurmTopology{definedNames: map[string]bool{}}
+	topology := slurmTopology{directory: filepath.Dir(path), definedNames: map[string]bool{}}
 	if err := topology.readFile(path, 0); err != nil {
 		return nil, err
 	}
@@ -63,7 +68,7 @@ func (t *slurmTopology) readFile(path string, includeDepth int) error {
 		if statement.WriteString(line); isContinued {
 			continue
 		}
-		if err := t.addStatement(strings.TrimSpace(statement.String()), filepath.Dir(path), includeDepth); err != nil {
+		if err := t.addStatement(strings.TrimSpace(statement.String()), includeDepth); err != nil {
 			return fmt.Errorf("%q, line %d: %w", path, lineNumber, err)
 		}
 		statement.Reset()
@@ -71,23 +76,22 @@ func (t *slurmTopology) readFile(path string, includeDepth int) error {
 	return scanner.Err()
 }
 
-func (t *slurmTopology) addStatement(statement, directory string, includeDepth int) error {
+func (t *slurmTopology) addStatement(statement string, includeDepth int) error {
 	if match := slurmIncludePattern.FindStringSubmatch(statement); match != nil {
 		if includeDepth == maxIncludeDepth {
 			return fmt.Errorf("includes are nested more than %d deep", maxIncludeDepth)
 		} else if filepath.IsAbs(match[1]) {
-			directory = ""
+			return t.readFile(match[1], includeDepth+1)
 		}
-		return t.readFile(filepath.Join(directory, match[1]), includeDepth+1)
+		return t.readFile(filepath.Join(t.directory, match[1]), includeDepth+1)
 	}
 	values, err := parseSlurmPairs(statement)
-	if err != nil || len(values) == 0 || len(values) == 1 && values["blocksizes"] != "" {
+	if err != nil || len(values) == 0 || len(values) == 1 && values["blocksizes"] != "" || values["aggregatedblock"] != "" {
 		return err
 	}
-	name := cmp.Or(values["switchname"], values["blockname"])
-	// For an upper switch, scontrol also prints all nodes below it. For a switch or block without nodes, it prints "(null)".
-	isEmpty := values["nodes"] == "(null)"
-	if isEmpty {
+	name := cmp.Or(values["switchname"], values["blockname"], values["ringname"], values["torusname"])
+	// For an upper switch, scontrol also prints all nodes below it. For a switch or block without nodes, it may print "(null)".
+	if values["nodes"] == "(null)" {
 		values["nodes"] = ""
 	}
 	hosts, err := ExpandHostList(cmp.Or(values["switches"], values["nodes"]))
@@ -104,8 +108,6 @@ func (t *slurmTopology) addStatement(statement, directory string, includeDepth i
 		t.childSwitches = append(t.childSwitches, hosts...)
 	case len(hosts) > 0:
 		t.racks = append(t.racks, Rack{Name: name, Hosts: hosts})
-	case values["switchname"] != "" && !isEmpty:
-		return fmt.Errorf("switch %.300q has neither Nodes nor Switches", name)
 	}
 	t.definedNames[name] = true
 	return nil
