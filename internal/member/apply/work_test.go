@@ -48,14 +48,14 @@ func TestFullQuotaForcesNoBuild(t *testing.T) {
 	}
 }
 
-// The scans of directory b/ skip so many buffered deletions that they force builds.
+// The scans of directory b/ skip so many puts which a prefix deletion has canceled that they force builds.
 func TestForcedBuildsCountAsWork(t *testing.T) {
 	measureScans := func(directory string) int64 {
 		request := buildTxn(kv.Operation{Kind: kv.OperationPut, Key: "a/" + longName + "0"})
 		for index := range 60 {
 			key := fmt.Sprint("b/", index)
 			request.Conditions = append(request.Conditions, kv.Condition{Kind: kv.ConditionPrefixUnchangedSince, Key: directory, Version: math.MaxInt64})
-			request.Operations = append(request.Operations, kv.Operation{Kind: kv.OperationPut, Key: key}, kv.Operation{Kind: kv.OperationDelete, Key: key})
+			request.Operations = append(request.Operations, kv.Operation{Kind: kv.OperationPut, Key: key}, kv.Operation{Kind: kv.OperationDeleteRawPrefix, Key: key})
 		}
 		return measureWork(t, request, tree.MaxBufferedBytes)
 	}
