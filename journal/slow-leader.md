@@ -99,5 +99,19 @@ so it answers echoes soonest. It also passed for current: only held appends show
 A successor must now have what was committed two ticks ago, and a handover restarts only if it has what was committed when the last attempt began. So commits are refused for at most two attempts longer than the majority needs for the queued log.
 In `TestHandoverDoesNotWaitForLaggingFollower`, the pause was 960 ms before.
 
-Not changed: a leader that is late only because it leads still hands over. Send windows hold the load at the leader's capacity, so its rate looks the same as that of a link which has become short.
-With equal links and a lasting overload, a simulation had 3 handovers in the first 40 s and one more in the next 140 s, and commits continued at the same rate. A longer backoff was therefore not built.
+## Evidence for a second handover
+
+A leader that is late only because it leads looks like one whose link has become short: send windows hold the load at its capacity, and any idle voter answers sooner.
+At full size that caused 24 handovers in 17 minutes. The backoff did not stop them, because 5 s without a complaint reset it at any load.
+
+| Option | Verdict |
+|---|---|
+| No handover above a load that was carried without complaints | Rejected on paper: a leader with a short link would stay for good if the load started after the fault |
+| The successor measures its links at any rate | Rejected on paper: it takes a burst of 100 ms at the full rate, and says nothing about the leader's reads or CPU |
+| Remember the load at which a slow leader left | **Chosen** |
+
+Every member sees the complaints and the log's rate, so each keeps that load. For 5 minutes, a further handover needs less than half of it, or at most 1.1 times a load that a leader has since
+carried for 5 s without complaints. Carrying the remembered load ends the trial, so a handover that helped delays no other.
+
+With three members whose links carry 90% of the load, a simulation had 4 changes of leader in 160 s before, and at most 1 after. It was not measured at full size.
+The first handover still has only the echoes for evidence, and a load at which leaders are slow only at times still ends each trial.

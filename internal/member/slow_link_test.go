@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/platform/event"
@@ -335,5 +336,31 @@ func TestLeaderCountsOpenSlowLinkAsFailed(t *testing.T) {
 	fast.requireCommit(7 * time.Second)
 	if byteCount := (backpressureConn{throttle: slow.throttle}).QueuedBytes(); byteCount > throttledPartBytes {
 		t.Errorf("the former leader's link still holds %d bytes, expected its appends to be discarded", byteCount)
+	}
+}
+
+// The last fragment often shows a low rate, and either follower often lags.
+func TestLeaderStaysIfAllLinksStallAlike(t *testing.T) {
+	t.Parallel()
+	const bytesPerSecond = 300e3
+	c, _ := startWithLimitedMachines(t, bytesPerSecond, bytesPerSecond)
+	var stallLinks func()
+	stallLinks = func() {
+		for _, machine := range c.world.Machines {
+			machine.StallOutput(220*time.Millisecond, c.world.Now())
+		}
+		c.world.Schedule(1030*time.Millisecond, stallLinks)
+	}
+	stallLinks()
+	for range 8 {
+		c.waitForLeader().put("key", make([]byte, 1_200_000))
+		c.world.Run(6 * time.Second)
+	}
+	// A stall behind the first window can still delay the heartbeats for an election timeout.
+	for _, m := range c.members {
+		counters := m.replica.Counters()
+		if count := counters.SlowLeaderHandovers.Load() + counters.LeaderChanges[base.ReasonNoQuorum]; count > 0 {
+			t.Errorf("%s gave up leadership %d times, expected 0", m.name, count)
+		}
 	}
 }

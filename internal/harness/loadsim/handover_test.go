@@ -118,3 +118,16 @@ func TestHandoverEndsWhenSuccessorStops(t *testing.T) {
 	}
 	r.expectProgress(observer, time.Second)
 }
+
+// The load exceeds every member's link, so each follower answers sooner than any leader.
+func TestFullLinksCauseAtMostOneHandover(t *testing.T) {
+	scale := Small
+	scale.MemberCount = 3
+	r := startScaledRun(t, *firstSeed, scale)
+	r.CallTimeout = 3 * time.Second
+	r.limitCapacity(0.9)
+	r.Run(time.Minute)
+	if count := r.SumCounters().Elections - r.totals.Elections; count > 1 {
+		t.Errorf("the leader changed %d times, expected at most 1", count)
+	}
+}

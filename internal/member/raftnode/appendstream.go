@@ -33,10 +33,15 @@ func getLastIndex(message *raftpb.Message) uint64 {
 	return message.GetIndex() + uint64(len(message.GetEntries()))
 }
 
+// lacksIndex reports whether an append that ends at or before index is unacknowledged.
+func (s *appendStream) lacksIndex(index uint64) bool {
+	return len(s.sent) > 0 && s.sent[0].lastIndex <= index
+}
+
 // holdAppend reports whether it has taken message. A follower lags if it lacks the entry at lagIndex.
 func (s *appendStream) holdAppend(message outboundMessage, lagIndex uint64) bool {
 	hasEntries := len(message.GetEntries()) > 0
-	isLagging := hasEntries && message.GetIndex() < lagIndex || len(s.sent) > 0 && s.sent[0].lastIndex <= lagIndex
+	isLagging := hasEntries && message.GetIndex() < lagIndex || s.lacksIndex(lagIndex)
 	if len(s.held) == 0 && !isLagging {
 		return false
 	}

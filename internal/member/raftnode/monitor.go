@@ -49,6 +49,8 @@ type leaderMonitor struct {
 	roundTick     int
 	echoTimer     event.Timer
 	hasSeenLeader bool
+	// hasComplained means that this member's last echo under the current leader had fasterIDs.
+	hasComplained bool
 	// quietEndTick is when a follower that has deferred appends sends echoes again. Its acknowledgments
 	// release the log in bursts, behind which the replies of any leader would be late.
 	quietEndTick int
@@ -84,6 +86,13 @@ func (m *leaderMonitor) tick(stagingTime time.Duration, hasDeferredAppends bool)
 	seconds := max(now-m.tickTime, m.Config.TickInterval).Seconds()
 	m.ObserveLoad(float64(m.appliedBytes)/seconds, len(complaints) > 0)
 	m.ObserveComplaints(len(complaints) > 0, now)
+	complaintCount := len(complaints)
+	if m.hasComplained {
+		complaintCount++
+	}
+	if complaintCount > 0 && flow.IsLeaderSlow(complaintCount, len(m.Members.ListVoters())) {
+		m.ObserveSlowLeader(now)
+	}
 	m.ObserveDelivery(float64(m.deliveredBytes) / float64(max(len(m.network.Peers), 1)) / seconds)
 	m.appliedBytes, m.deliveredBytes, m.tickTime = 0, 0, now
 	switch {
@@ -106,7 +115,7 @@ func (m *leaderMonitor) observeLeaderChange() {
 	if m.hasSeenLeader {
 		m.RecordMove(m.Loop.Now())
 	}
-	m.hasSeenLeader = true
+	m.hasSeenLeader, m.hasComplained = true, false
 }
 
 func (m *leaderMonitor) sendEchoes() {
@@ -125,6 +134,7 @@ func (m *leaderMonitor) sendEchoes() {
 			message.fasterIDs = append(message.fasterIDs, peer.RaftID)
 		}
 	}
+	m.hasComplained = len(message.fasterIDs) > 0
 	for _, peer := range m.network.Peers {
 		m.peers.Get(peer).score.StartRound()
 		m.peers.Get(peer).latency = 0
@@ -202,7 +212,7 @@ func (m *leaderMonitor) handOverIfSlow(complaints [][]uint64, stagingTime time.D
 		}
 	}
 	// An overfilled link would outlast the handover, which would still start the backoff.
-	if best != nil && !m.election.isHandingOver() && !best.Bulk.IsOverfilled() && (!isSlow || m.rates.isFaster(best)) {
+	if best != nil && !m.election.isHandingOver() && !best.Bulk.IsOverfilled() && (!isSlow || m.rates.isFaster(best, m.MeasureLoad())) {
 		m.Logger.Warn("handing over leadership", "reason", "another member answers sooner", "successor", best.Name, "complaint_count", len(complaints))
 		m.Counters.SlowLeaderHandovers.Add(1)
 		m.RecordMove(m.Loop.Now())

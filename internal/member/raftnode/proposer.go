@@ -249,7 +249,8 @@ func (p *proposer) GetFragmentBytes() int {
 		return 0
 	}
 	byteCount := p.findQuorumValue(func(voter *peernet.Peer) int {
-		if !p.hasSentLog(voter) {
+		// A lagging voter's append would be held, and so not count against its link's window.
+		if !p.hasSentLog(voter) || p.messages.getStream(voter).lacksIndex(p.messages.congestionWindow.lagIndex) {
 			return 0
 		}
 		return voter.Bulk.GetFragmentBytes()

@@ -54,12 +54,13 @@ func (c *rateComparison) isSaturated() bool {
 }
 
 // isFaster reports whether successor is known to be decisively faster than this member. Without a recent answer, it asks for one.
-func (c *rateComparison) isFaster(successor *peernet.Peer) bool {
+// load, which is the log's rate, is a lower bound of this member's rate: the last fragment may have met a retransmission.
+func (c *rateComparison) isFaster(successor *peernet.Peer, load float64) bool {
 	if c.TickCount >= c.expiryTick {
 		successor.Control.Send([]byte{byte(peernet.FrameRateQuery)})
 		return false
 	}
-	return c.replierID == successor.RaftID && c.reply.bytesPerSecond/minRateFactor >= uint64(c.measureRate())
+	return c.replierID == successor.RaftID && c.reply.bytesPerSecond/minRateFactor >= max(uint64(c.measureRate()), uint64(load))
 }
 
 // handleQuery answers only once the links are measured. The leader repeats its query in each tick.

@@ -20,18 +20,20 @@ const maxCatchUpTicks = 32
 
 // Leadership decides whether a slow leader hands over. Every member keeps one. The zero value is ready for use.
 type Leadership struct {
-	backoff                               Backoff
-	recentLoad, usualLoad, recentDelivery float64
+	backoff                                              Backoff
+	recentLoad, sustainedLoad, usualLoad, recentDelivery float64
 	// catchUpTicks rises in each tick of a catch-up, and falls in each other one.
 	catchUpTicks int
 	// provenTime is when the leader will have had no complaint for minLeaderBackoff.
 	provenTime time.Duration
+	trial      leaderTrial
 }
 
 // RecordMove counts a change of leader, whatever its cause.
 func (l *Leadership) RecordMove(now time.Duration) {
 	l.backoff.RecordMove(minLeaderBackoff, now)
 	l.provenTime = now + minLeaderBackoff
+	l.trial.recordMove(l.sustainedLoad, now)
 }
 
 // ObserveComplaints takes each tick. The backoff is for a load under which every leader is slow, so a leader that is not ends it.
@@ -42,11 +44,21 @@ func (l *Leadership) ObserveComplaints(hasComplaint bool, now time.Duration) {
 	if hasComplaint {
 		l.provenTime = now + minLeaderBackoff
 	}
+	l.trial.observeLoad(l.recentLoad, hasComplaint, now)
 }
+
+// ObserveSlowLeader is called in each tick in which enough voters complain for a handover.
+func (l *Leadership) ObserveSlowLeader(now time.Duration) {
+	l.trial.slowEndTime = now + slowLeaderMemory
+}
+
+// MeasureLoad returns the bytes a second by which the log grows. It follows a rise at once, and outlasts a short stall.
+func (l *Leadership) MeasureLoad() float64 { return max(l.recentLoad, l.sustainedLoad) }
 
 // ObserveLoad takes the rate at which the log grew in the last tick. A load under which the leader is slow becomes the usual one only slowly.
 func (l *Leadership) ObserveLoad(bytesPerSecond float64, hasComplaint bool) {
 	l.recentLoad += (bytesPerSecond - l.recentLoad) / recentLoadTicks
+	l.sustainedLoad += (bytesPerSecond - l.sustainedLoad) / usualLoadTicks
 	if hasComplaint {
 		l.usualLoad += (bytesPerSecond - l.usualLoad) / complaintLoadTicks
 	} else {
@@ -65,10 +77,15 @@ func (l *Leadership) ObserveDelivery(bytesPerSecond float64) {
 	}
 }
 
-// ShouldHandOver takes the number of voters that find another voter decisively better than the leader. The leader stays
+// IsLeaderSlow takes the number of voters that find another voter decisively better than the leader. The leader stays
 // while the others form a majority with it.
+func IsLeaderSlow(complaintCount, voterCount int) bool {
+	return voterCount-complaintCount <= voterCount/2
+}
+
+// ShouldHandOver reports whether the leader is slow, and no earlier handover argues against another.
 func (l *Leadership) ShouldHandOver(complaintCount, voterCount int, now time.Duration) bool {
-	return voterCount-complaintCount <= voterCount/2 && l.backoff.HasEnded(now)
+	return IsLeaderSlow(complaintCount, voterCount) && l.backoff.HasEnded(now) && l.trial.allowsHandover(l.MeasureLoad(), now)
 }
 
 // IsBusy reports whether a burst of load or a recent catch-up explains the complaints about the leader.

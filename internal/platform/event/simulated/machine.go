@@ -188,3 +188,8 @@ func (c *conn) receivePacket(size, missingBytes int, completed []transmission) {
 func (l *Loop) IsLosingPackets() bool {
 	return l.process.machine != nil && l.process.machine.LossRate >= event.MaxLossRate
 }
+
+// StallOutput keeps the machine's link idle for duration after the queued packets, as a retransmission timeout does.
+func (m *Machine) StallOutput(duration, now time.Duration) {
+	m.sendEndTime = max(m.sendEndTime, now) + duration
+}
