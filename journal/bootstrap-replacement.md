@@ -22,10 +22,24 @@ Brokers now save every roster, with the members of their cluster file. If those 
 
 A model found three regressions in the first version: [a probe of an older file's members](bugs/probe-moves-brokers-to-trial.md), [a sole voter's generation as a minimum](bugs/sole-bootstrap-locks-out-broker.md), and [a roster file without a checksum](bugs/damaged-broker-roster-halts-store.md).
 
+## Why a stop is final
+
+kv3 reports a newer store, in which it serves with t1 and t2. Later it returns with an empty disk and the old cluster file. Two histories lead there, and give kv1, kv2 and kv3 the same files and messages:
+
+1. The newer store was a trial, which has ended.
+2. It replaced the old one, and t1 and t2 serve it. kv3 was installed again from an outdated image.
+
+To resume in the first is to acknowledge commits in the second, which are lost when the brokers follow t1 and t2. These rules were rejected on paper, and not built:
+
+| Resume when | Why not |
+|---|---|
+| The report ends | The omitted members would serve whenever kv3 is down |
+| kv3 answers with an empty disk | History 2. If the new machines have taken the old names, one lost disk suffices, with a correct file |
+| t1 and t2 are silent too | A partition looks the same |
+
 ## Costs and limits
 
-- A trial bootstrap of several voters, with the live authority and one live voter's machine, now stops the live store until a forced recovery, as a trial restore does. Before, both served.
-  The members cannot tell it from an intended bootstrap. A stop that ended with the voter's report would let omitted members acknowledge commits whenever that one voter is down.
+- A voter of a running store [confirms no bootstrap](bugs/trial-on-failed-voter-stops-store.md). If it is cut off from that store at the time, a trial on its machine later stops the store, until a forced recovery.
 - If a bootstrap shares no machine with the old store, or has one voter, the old members hear nothing. Brokers with the old file stay with them until they are denied.
 - Old disks still resume their store among themselves, unless the file names the generation. Only a broker or a client that never used the new store accepts it.
 - A clock that was ahead at a bootstrap still outranks a restore during which no broker runs, unless the backup or the administrator's roster is of that store.

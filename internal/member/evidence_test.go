@@ -64,7 +64,14 @@ func TestBootstrappedStoreStopsOmittedMembers(t *testing.T) {
 		m.disk = vfs.NewCrashableMem()
 		c.requireNoError(Bootstrap(m.buildConfig(), testStore, statemachine.DefaultLimits()))
 	}
+	for _, m := range omitted {
+		c.blockLink(m, kept)
+	}
 	c.startAll()
+	for _, m := range omitted {
+		c.world.SetBlocked(m.name, kept.name, false)
+		c.world.SetBlocked(kept.name, m.name, false)
+	}
 	c.waitUntil("only the new store serves", func() bool {
 		return kept.health.IsServing && !omitted[0].health.IsServing && !omitted[1].health.IsServing
 	})

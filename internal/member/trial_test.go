@@ -12,6 +12,7 @@ import (
 
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // Two machines of a trial restore are emptied and added to the live store. The third runs throughout.
@@ -77,5 +78,38 @@ func TestTrialRestoreDoesNotStopMachinesAddedAfterIt(t *testing.T) {
 	requireServing("an announcement during a join", c.members)
 	if strings.Contains(log.String(), "store was replaced") {
 		t.Errorf("the trial stopped the joining member:\n%s", &log)
+	}
+}
+
+func TestVoterOfRunningStoreConfirmsNoBootstrap(t *testing.T) {
+	for _, isTrial := range []bool{true, false} {
+		c := startTestCluster(t, 1, 3)
+		c.requireConvergence()
+		live, reused := c.members, c.members[0]
+		reused.cutPower()
+		c.members = []*testMember{reused, {cluster: c, name: "m4", witness: vfs.NewMem()}, {cluster: c, name: "m5", witness: vfs.NewMem()}}
+		for _, m := range c.members {
+			m.disk = vfs.NewCrashableMem()
+			c.requireNoError(Bootstrap(m.buildConfig(), testStore, statemachine.DefaultLimits()))
+		}
+		for _, m := range c.members {
+			m.start()
+		}
+		c.requireContinuousService(live[1:]...)
+		if slices.ContainsFunc(c.members, func(m *testMember) bool { return m.health.IsServing }) {
+			t.Fatal("both stores serve")
+		}
+		if isTrial {
+			for _, m := range c.members {
+				m.cutPower()
+			}
+			c.members, reused.disk = live, vfs.NewCrashableMem()
+			reused.start()
+		} else {
+			clear(c.acknowledged)
+			live[1].kill(false)
+			live[2].kill(false)
+		}
+		c.requireConvergence()
 	}
 }

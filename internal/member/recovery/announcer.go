@@ -28,6 +28,8 @@ type announcer struct {
 	onEpoch, onMembers func()
 	// onCurrentStore follows each pong in which a confirmed voter announces another store as current.
 	onCurrentStore func(voter string, other storeHint)
+	// onRunningStore follows each announcement of a voter whose store has this member as a voter, and is current or has other members.
+	onRunningStore func(voter string, other storeHint)
 	// onListingStore follows each announcement while most voters of another store list this member.
 	onListingStore   func(other storeHint)
 	getMinGeneration func() uint64
@@ -95,6 +97,9 @@ func (a *announcer) handleAnnouncement(sender string, kind peernet.FrameType, bo
 		// Any machine can dial, and a learner is added whatever it holds.
 		if message.IsCurrent && kind == peernet.FramePong && a.known.IsConfirmed && a.known.FindName(sender).IsVoter {
 			a.onCurrentStore(sender, other)
+		}
+		if members.FindName(sender).IsVoter && members.FindName(a.Config.Name).IsVoter && (message.IsCurrent || a.Config.FindPeer(sender).Name == "") {
+			a.onRunningStore(sender, other)
 		}
 		a.followBestHint()
 	}

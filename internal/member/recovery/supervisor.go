@@ -16,7 +16,6 @@ import (
 	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/member/raftnode"
 	"holloway.example/rootcast/internal/member/recovery/rejoin"
-	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
@@ -40,22 +39,22 @@ type Supervisor struct {
 	interrupted  *rejoin.Machine // the recovery that a disk failure ended, until the next Start
 	announcer    announcer
 	soleVoter    soleVoterCheck
+	bootstrap    bootstrapCheck
 	isCatchingUp bool // from the start of a recovery until the member may serve again
 	leaderTick   int  // the last tick with a leader, or that at which recovery started
 
 	// halt is the newest proof of a lost commit. It outlives machine, because its write can fail.
 	halt haltRequest
-
-	nextUpgradeLogTick int
 }
 
 // NewSupervisor returns a Supervisor that supplies network's membership and announcements.
 func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Directory, inbox *proposal.Inbox) *Supervisor {
 	s := &Supervisor{Env: env, network: network, disk: disk, applied: &disk.Pipeline.Applied, inbox: inbox}
+	s.bootstrap = bootstrapCheck{Env: env, durable: &disk.Durable}
 	s.announcer = announcer{
 		Env: env, network: network, disk: disk, applied: s.applied, onEpoch: s.reserveKnownEpoch, onMembers: s.updateMembers,
 		onCurrentStore: s.observeCurrentStore, onListingStore: s.observeListingStore, getMinGeneration: s.getMinGeneration,
-		hints: storeHints{}, ownAddresses: map[string]bool{},
+		onRunningStore: s.bootstrap.observeRunningStore, hints: storeHints{}, ownAddresses: map[string]bool{},
 		known: peernet.View{Set: membership.New(env.Config.Members), Name: env.Config.Name},
 	}
 	s.known = &s.announcer.known
@@ -92,6 +91,7 @@ func (s *Supervisor) Start(opened datadir.Opened) {
 	}
 	s.interrupted = nil
 	s.leaderTick = s.TickCount
+	s.bootstrap.start(s.known.CountVoters())
 	s.soleVoter.isAhead, s.soleVoter.isForced = map[string]bool{}, false
 	if s.disk.Durable.IsProvisional() {
 		s.Logger.Info("the member neither votes nor serves until every member has confirmed that the store is new")
@@ -240,13 +240,7 @@ func (s *Supervisor) reserveKnownEpoch() {
 }
 
 func (s *Supervisor) handleRecovery(inbound *peernet.Inbound, message *rejoin.Message) {
-	if s.disk.Durable.Generation > 0 && inbound.Revision < wire.RevisionCapacity {
-		// The sender could not parse an answer.
-		if s.TickCount >= s.nextUpgradeLogTick {
-			s.nextUpgradeLogTick = s.TickCount + warningTicks
-			s.Logger.Error("a member of release 0.8.0 cannot join a store that has a generation; upgrade and restart it", "peer", inbound.Peer.Name)
-		}
-	} else if s.IsReady() {
+	if s.IsReady() && s.bootstrap.admitsMessage(message) {
 		s.observePeerHalt(inbound.Peer.Name, message)
 		s.performOutput(s.machine.Receive(s.disk.Durable, inbound.Peer.RaftID, *message), nil)
 	}
