@@ -217,5 +217,5 @@ func downloadBackup(ctx context.Context, admin *adminclient.Client, output, prog
 	if err != nil {
 		return backup.Description{}, err
 	}
-	return reader.Description, reader.VisitRecords(func([]byte) error { return nil })
+	return reader.Description, reader.VerifyChecksums()
 }

@@ -28,20 +28,29 @@ Open barrier rounds are aborted.`,
 		Args:    requireArguments(1, 1),
 	}
 	configureAdminCommand(command, defaultBackupTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
+		// A denial is permanent, so a corrupt backup must not cause one.
+		if len(stoppedNames) > 0 {
+			if err := readBackupFile(arguments[0], "Checking", command.ErrOrStderr(), (*backup.Reader).VerifyChecksums); err != nil {
+				return err
+			}
+		}
 		var refusal error // It is not about the file.
 		err := readBackupFile(arguments[0], "Restoring", command.ErrOrStderr(), func(reader *backup.Reader) error {
 			if refusal = excludeOmittedMembers(ctx, command, admin, stoppedNames); refusal != nil {
 				return refusal
 			}
 			store := config.NewStoreID()
-			token, generation, err := admin.RestoreBackup(ctx, reader, store, func() {
+			restored, err := admin.RestoreBackup(ctx, reader, store, func() {
 				command.PrintErrf("Every member has verified the backup, and is writing it as store %s\n", store)
 			})
 			if err != nil {
 				return err
 			}
-			completeReplacement(ctx, command, admin, token.Store, generation)
-			return printToken(command, token)
+			for _, err := range restored.MemberErrors {
+				command.PrintErrf("Warning: %v\nThe store serves without that member, which catches up once it works: see \"rootcast status\"\n", err)
+			}
+			completeReplacement(ctx, command, admin, restored.Token.Store, restored.Generation)
+			return printToken(command, restored.Token)
 		})
 		return cmp.Or(refusal, err)
 	})

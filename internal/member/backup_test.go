@@ -186,3 +186,11 @@ func TestAbandonedRestoreReleasesTheMember(t *testing.T) {
 		t.Errorf("the data directory has %q, expected no files", names)
 	}
 }
+
+func TestRestoreRefusesOtherSpares(t *testing.T) {
+	c, _ := prepareRestore(t)
+	request := admin.RestoreRequest{
+		Store: restoredStore, Generation: 1, Members: map[string]bool{"m1": true, "m2": true, "m3": true}, Spares: map[string]bool{"m1": false, "m2": false, "m3": true},
+	}
+	requireRefusal(t, openAdminStream(c.members[0], request).waitForReply(), "name:spare")
+}

@@ -211,6 +211,7 @@ func (r *Replica) tick() {
 	r.admin.TickFeatureLevel()
 	r.admin.TickMemoryLimit()
 	r.admin.TickSpares()
+	r.admin.TickWallClock()
 	r.publishHealth(r.computeHealth())
 }
 

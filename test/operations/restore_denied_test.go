@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -20,5 +21,18 @@ func TestRestoreDoesNotAwaitDeniedBroker(t *testing.T) {
 	requireContains(t, output, "1 brokers have denied certificates: "+denied.Name+".")
 	if strings.Contains(output, "have not reported") {
 		t.Errorf("restore waited for a broker until its timeout: %s", output)
+	}
+}
+
+func TestTruncatedBackupDeniesNoStoppedMember(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
+	path := filepath.Join(t.TempDir(), "backup")
+	d.runAdminCommand(0, "backup", path)
+	requireNoError(t, os.Truncate(path, int64(len(d.readFile(path))-1)))
+	d.KillNodes(d.Members...)
+	expected := d.readFile(d.ClusterFile)
+	d.runAdminCommand(2, "restore", path, "--stopped", d.Members[0].Name)
+	if actual := d.readFile(d.ClusterFile); actual != expected {
+		t.Errorf("the cluster file is %q, expected %q", actual, expected)
 	}
 }

@@ -22,7 +22,7 @@ const (
 // waitForStore waits until store has a leader, and a majority of its voters serves.
 func (c *Client) waitForStore(ctx context.Context, store kv.StoreID) error {
 	if !c.pollMembers(ctx, func(_ string, status kv.Status) bool { return isStoreServing(status.Members, store) }) {
-		return kv.Errorf(kv.CodeUnavailable, "store %s did not serve before the timeout", store)
+		return kv.Errorf(kv.CodeUnavailable, "store %s does not serve", store)
 	}
 	return nil
 }

@@ -26,9 +26,8 @@ func (c *Client) OpenBackup(ctx context.Context) (*BackupSource, error) {
 			candidates[index].closeStream()
 		}
 	}()
-	failedMembers := make(map[string]bool)
+	failedMembers, failures := make(map[string]bool), make([]string, len(members))
 	for request := (admin.BackupRequest{}); ; request.AllowLeader = true {
-		var failures strings.Builder
 		incompatibleCount := 0
 		for index, target := range members {
 			candidate := &candidates[index]
@@ -45,12 +44,14 @@ func (c *Client) OpenBackup(ctx context.Context) (*BackupSource, error) {
 			if candidate.stream == nil && candidate.request.AllowLeader && time.Now().After(deadline) {
 				failedMembers[target.Name] = true
 			}
-			fmt.Fprintf(&failures, "\n  member %s: %v", target.Name, err)
+			if !hasEnded(ctx) || failures[index] == "" {
+				failures[index] = fmt.Sprintf("\n  member %s: %v", target.Name, err)
+			}
 		}
 		if request.AllowLeader && incompatibleCount > len(members)/2 {
-			return nil, fmt.Errorf("no member can send a backup:%s", failures.String())
+			return nil, fmt.Errorf("no member can send a backup:%s", strings.Join(failures, ""))
 		} else if ctx.Err() != nil || len(failedMembers) == len(candidates) {
-			return nil, kv.Errorf(kv.CodeUnavailable, "no member can send a backup:%s", failures.String())
+			return nil, kv.Errorf(kv.CodeUnavailable, "no member can send a backup, which needs a leader and a majority of the voters:%s", strings.Join(failures, ""))
 		}
 		poll.Sleep(ctx, retryInterval)
 	}

@@ -99,7 +99,7 @@ func (c *Client) callLeader(ctx context.Context, request admin.Request, receive 
 		}
 		return receive(data)
 	}
-	failures, incompatibleIndexes, startTime := map[int]string{}, map[int]bool{}, time.Now()
+	failures, incompatibleNames, startTime := map[int]string{}, map[string]bool{}, time.Now()
 	for attempt := 1; ; attempt++ {
 		if reloaded := c.findReloaded(); reloaded != nil {
 			return reloaded.callLeader(ctx, request, receive)
@@ -116,12 +116,12 @@ func (c *Client) callLeader(ctx context.Context, request admin.Request, receive 
 			err = fmt.Errorf("%w; reloading failed: %s", err, loadErr.Error())
 		}
 		if isIncompatible(err) && c.findReloaded() == nil {
-			incompatibleIndexes[index] = true
-			if attempt >= len(members) && len(incompatibleIndexes) > len(members)/2 {
+			incompatibleNames[target.Name] = true // Followers that accept the certificate all redirect to one leader.
+			if attempt >= len(members) && len(incompatibleNames) > len(members)/2 {
 				return err
 			}
 		}
-		if ctx.Err() == nil || failures[index] == "" {
+		if !hasEnded(ctx) || failures[index] == "" {
 			failures[index] = fmt.Sprintf("\n  member %s: %v", target.Name, err)
 		}
 		if attempt%len(members) == 0 {
@@ -180,7 +180,7 @@ func (c *Client) callMember(ctx context.Context, target config.Member, request a
 	defer stream.close()
 	stream.stallTimeout = c.replyTimeout
 	if isReadOnly(request) {
-		stream.disconnectCode = kv.CodeUnavailable
+		stream.stallTimeout, stream.disconnectCode = changeReplyTimeout, kv.CodeUnavailable
 	}
 	stream.sendFrame(encodeFrame(nil, frame))
 	if err = stream.receiveAll(receive); err == nil {
@@ -195,5 +195,5 @@ func isReadOnly(request admin.Request) bool {
 	case admin.StatusRequest, admin.RosterRequest, admin.ReadPolicyRequest:
 		return true
 	}
-	return false
+	return request == admin.TransferRequest{}
 }

@@ -1,9 +1,14 @@
 package adminclient
 
 import (
+	"context"
 	"crypto/tls"
-	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
 	"testing"
+	"time"
 
 	"holloway.example/rootcast/internal/model/admin"
 	"holloway.example/rootcast/internal/model/kv"
@@ -13,29 +18,89 @@ import (
 	"holloway.example/rootcast/internal/platform/event"
 )
 
-func TestLostReplyLeavesOnlyTheOutcomeOfAChangeUnknown(t *testing.T) {
+// startFakeMembers returns a client of one member for each of handlers, which gets each connection after its first frame.
+func startFakeMembers(t *testing.T, handlers ...func(net.Conn)) *Client {
 	authority, err := credentials.NewAuthority()
 	if err != nil {
 		t.Fatal(err)
 	}
-	member, memberErr := authority.Issue("kv1", event.RoleMember, 0)
-	administrator, administratorErr := authority.Issue("admin", event.RoleAdmin, 0)
-	if err := errors.Join(memberErr, administratorErr); err != nil {
-		t.Fatal(err)
+	cluster := new(config.Cluster)
+	for index, handle := range handlers {
+		name := fmt.Sprint("kv", index+1)
+		member, err := authority.Issue(name, event.RoleMember, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		listener, err := tls.Listen("tcp", "127.0.0.1:0", member.TLSConfig())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { listener.Close() })
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				_, _ = wire.NewFrameReader(conn).ReadFrame()
+				handle(conn)
+				conn.Close()
+			}
+		}()
+		cluster.Members = append(cluster.Members, config.Member{Name: name, Address: listener.Addr().String()})
 	}
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", member.TLSConfig())
+	administrator, err := authority.Issue("admin", event.RoleAdmin, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
-	go func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			_, _ = wire.NewFrameReader(conn).ReadFrame()
-			conn.Close()
+	return New(cluster, administrator)
+}
+
+func dropRequest(net.Conn) {}
+
+func stallRequest(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) }
+
+func confirmRequest(conn net.Conn) { _, _ = conn.Write(encodeFrame(nil, new(wire.Error))) }
+
+func TestStalledMemberDelaysNoRead(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := startFakeMembers(t, stallRequest, confirmRequest).ListMemberNames(ctx); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRestoreCommitNeedsOnlyMajority(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		handlers  []func(net.Conn)
+		isServing bool
+	}{
+		{[]func(net.Conn){stallRequest, confirmRequest, confirmRequest}, true},
+		{[]func(net.Conn){dropRequest, confirmRequest, confirmRequest}, true},
+		{[]func(net.Conn){dropRequest, dropRequest, stallRequest}, false},
+	} {
+		c, upload := startFakeMembers(t, test.handlers...), new(restoreUpload)
+		defer upload.close()
+		for _, member := range c.cluster.Members {
+			stream, err := c.dialMember(t.Context(), member)
+			if err != nil {
+				t.Fatal(err)
+			}
+			upload.streams = append(upload.streams, stream)
 		}
-	}()
-	target := config.Member{Name: "kv1", Address: listener.Addr().String()}
-	c := New(&config.Cluster{Members: []config.Member{target}}, administrator)
+		unfinished, err := upload.commit(t.Context(), func(ctx context.Context) error {
+			if !test.isServing {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		})
+		if (err == nil) != test.isServing || !strings.Contains(fmt.Sprint(unfinished), `"kv1"`) {
+			t.Errorf("the commit returned %v and %v, expected kv1 as unfinished, and success: %t", unfinished, err, test.isServing)
+		}
+	}
+}
+
+func TestLostReplyLeavesOnlyTheOutcomeOfAChangeUnknown(t *testing.T) {
+	c := startFakeMembers(t, dropRequest)
+	target := c.cluster.Members[0]
 	for request, expected := range map[admin.Request]kv.Code{
 		admin.ReadPolicyRequest{}:       kv.CodeUnavailable,
 		admin.StatusRequest{}:           kv.CodeUnavailable,

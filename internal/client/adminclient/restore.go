@@ -11,6 +11,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/node/config"
 	"holloway.example/rootcast/internal/platform/poll"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // An admin.RestoreStep ends at either bound.
@@ -22,9 +23,21 @@ const (
 // brokerReportTimeout outlasts the time between the dials of a broker that has no parent.
 const brokerReportTimeout = time.Second
 
-// RestoreBackup creates store from a backup on every member, waits until it serves, and returns its first token and its generation.
+// lateMemberTimeout is how long a restore waits for the remaining members once the store serves.
+const lateMemberTimeout = 5 * time.Second
+
+// RestoredStore is the result of RestoreBackup.
+type RestoredStore struct {
+	// Token is that of the first snapshot.
+	Token      kv.Token
+	Generation uint64
+	// MemberErrors describes each member that has not confirmed that it wrote the backup.
+	MemberErrors []error
+}
+
+// RestoreBackup creates store from a backup on every member, and waits until it serves.
 // It calls onVerified once all members have verified the backup, before any of them writes it.
-func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, onVerified func()) (kv.Token, uint64, error) {
+func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, onVerified func()) (RestoredStore, error) {
 	var upload restoreUpload
 	defer upload.close()
 	request, err := c.buildRestoreRequest(ctx, store, reader.Description.Generation)
@@ -35,24 +48,24 @@ func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store
 		err = upload.sendBackup(reader)
 	}
 	if err != nil {
-		return kv.Token{}, 0, fmt.Errorf("nothing was restored: %w", err)
+		return RestoredStore{}, fmt.Errorf("nothing was restored: %w", err)
 	}
 	onVerified()
-	if err = upload.commit(); err == nil {
-		err = c.waitForStore(ctx, store)
-	}
+	unfinished, err := upload.commit(ctx, func(ctx context.Context) error { return c.waitForStore(ctx, store) })
 	if err != nil {
-		return kv.Token{}, 0, kv.Errorf(kv.CodeOutcomeUnknown, `%v; unless "rootcast status" shows a leader of store %s, `+
-			"empty the data directories of all members and restore again", err, store)
+		return RestoredStore{}, kv.Errorf(kv.CodeOutcomeUnknown, `%v; unless "rootcast status" shows a leader of store %s, `+
+			"empty the data directories of all members and restore again", errors.Join(append(unfinished, err)...), store)
 	}
-	return kv.Token{Store: store, Version: max(reader.Description.Token.Version, request.FirstVersion)}, request.Generation, nil
+	token := kv.Token{Store: store, Version: max(reader.Description.Token.Version, request.FirstVersion)}
+	return RestoredStore{Token: token, Generation: request.Generation, MemberErrors: unfinished}, nil
 }
 
 // buildRestoreRequest also exceeds backupGeneration and those of the brokers and the saved roster, because no cluster file names that of a bootstrap.
 func (c *Client) buildRestoreRequest(ctx context.Context, store kv.StoreID, backupGeneration uint64) (admin.RestoreRequest, error) {
-	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}}
+	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}, Spares: map[string]bool{}}
 	for _, target := range c.cluster.Members {
 		request.Members[target.Name] = !target.IsLearner
+		request.Spares[target.Name] = target.IsSpare
 	}
 	generation, hasBrokerReport := max(c.cluster.StoreGeneration, backupGeneration, c.roster.current.Load().GetMinGeneration()), false
 	readGenerations := func(target config.Member) error {
@@ -68,7 +81,11 @@ func (c *Client) buildRestoreRequest(ctx context.Context, store kv.StoreID, back
 		generation = max(generation, status.FindCurrentGeneration(), status.BrokerGeneration)
 		hasBrokerReport = hasBrokerReport || status.BrokerGeneration != 0
 		report := memberReport{rows: status.Members}
-		return admin.CheckGenerationSupport(report.findRow(target.Name))
+		own := report.findRow(target.Name)
+		if own.SupportedFeatureLevel < uint32(statemachine.LevelIntegrity) {
+			request.Spares = nil
+		}
+		return admin.CheckGenerationSupport(own)
 	}
 	err := c.visitStartingMembers(ctx, readGenerations)
 	for deadline := time.Now().Add(brokerReportTimeout); err == nil && !hasBrokerReport && time.Now().Before(deadline) && poll.Sleep(ctx, retryInterval); {
@@ -83,10 +100,9 @@ func (c *Client) visitStartingMembers(ctx context.Context, visit func(config.Mem
 	deadline := time.Now().Add(startTimeout)
 	for _, target := range c.cluster.Members {
 		for err := visit(target); err != nil; err = visit(target) {
-			if !kv.IsRetryable(err) || ctx.Err() != nil || time.Now().After(deadline) {
+			if !kv.IsRetryable(err) || time.Now().After(deadline) || !poll.Sleep(ctx, retryInterval) {
 				return fmt.Errorf("member %q must be running with an empty data directory: %w", target.Name, err)
 			}
-			poll.Sleep(ctx, retryInterval)
 		}
 	}
 	return nil
@@ -157,19 +173,53 @@ func (u *restoreUpload) sendStep(step *admin.RestoreStep, maxUnacknowledgedCount
 	return nil
 }
 
-// commit waits for every member, also after one has failed: a majority is enough for the others to recover from.
-func (u *restoreUpload) commit() (failures error) {
+// restoreReply is a member's answer to admin.RestoreCommit.
+type restoreReply struct {
+	member config.Member
+	err    error
+}
+
+// commit makes the members write the store, and returns once waitUntilServing has. A majority is enough for the others to recover from.
+// It also returns the errors of the members that have not confirmed the write by then, or within lateMemberTimeout.
+func (u *restoreUpload) commit(ctx context.Context, waitUntilServing func(context.Context) error) (unfinished []error, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies, served := make(chan restoreReply, len(u.streams)), make(chan error, 1)
+	failures, voterCount, failedVoterCount := map[string]error{}, 0, 0
 	for _, stream := range u.streams {
 		// The member sends nothing until it has written the whole store.
 		stream.stallTimeout, stream.disconnectCode = 0, kv.CodeOutcomeUnknown
 		stream.sendFrame(encodeFrame(nil, &admin.RestoreStep{Action: admin.RestoreCommit}))
-	}
-	for _, stream := range u.streams {
-		if err := stream.receiveAll(nil); err != nil {
-			failures = errors.Join(failures, fmt.Errorf("member %q: %w", stream.target.Name, err))
+		go func() { replies <- restoreReply{stream.target, stream.receiveAll(nil)} }()
+		failures[stream.target.Name] = errors.New("it has not finished writing")
+		if !stream.target.IsLearner {
+			voterCount++
 		}
 	}
-	return failures
+	go func() { served <- waitUntilServing(ctx) }()
+	var timeout <-chan time.Time
+	for replyCount := 0; err == nil && (served != nil || replyCount < len(u.streams)); {
+		select {
+		case reply := <-replies:
+			replyCount, failures[reply.member.Name] = replyCount+1, reply.err
+			if reply.err != nil && !reply.member.IsLearner {
+				failedVoterCount++
+			}
+			if served != nil && voterCount-failedVoterCount <= voterCount/2 {
+				cancel()
+			}
+		case err = <-served:
+			served, timeout = nil, time.After(lateMemberTimeout)
+		case <-timeout:
+			replyCount = len(u.streams)
+		}
+	}
+	for _, stream := range u.streams {
+		if failure := failures[stream.target.Name]; failure != nil {
+			unfinished = append(unfinished, fmt.Errorf("member %q: %w", stream.target.Name, failure))
+		}
+	}
+	return unfinished, err
 }
 
 func (u *restoreUpload) close() {

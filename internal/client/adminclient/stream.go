@@ -58,6 +58,8 @@ func (c *Client) dialMember(ctx context.Context, target config.Member) (*callStr
 	conn, err := dialer.DialContext(ctx, "tcp", target.Address)
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		return nil, incompatibleError{fmt.Errorf("member %q at %s: %w", target.Name, target.Address, err)}
+	} else if err != nil && hasEnded(ctx) {
+		return nil, kv.Errorf(kv.CodeUnavailable, "the attempt ended before member %q had answered", target.Name)
 	} else if err != nil {
 		return nil, kv.Errorf(kv.CodeUnavailable, "%v", err)
 	}
@@ -65,6 +67,12 @@ func (c *Client) dialMember(ctx context.Context, target config.Member) (*callStr
 		disconnectCode: kv.CodeOutcomeUnknown, ctx: ctx, target: target, conn: conn, reader: wire.NewFrameReader(conn),
 		stopWatcher: context.AfterFunc(ctx, func() { conn.Close() }),
 	}, nil
+}
+
+// hasEnded reports whether ctx may have caused an error, which then says nothing about the member. A socket can meet the deadline before ctx does.
+func hasEnded(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)
 }
 
 // disableLinger makes a close discard unsent data. Otherwise the kernel could deliver an abandoned
@@ -120,7 +128,11 @@ func (s *callStream) receiveData() ([]byte, error) {
 	frame, err := s.reader.ReadFrame()
 	// In TLS 1.3 the client's handshake ends before the server has verified its certificate.
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "remote error" && strings.Contains(err.Error(), "certificate") {
-		return nil, incompatibleError{fmt.Errorf("member %q refused the certificate, which is denied or of another CA: %w", s.target.Name, err)}
+		cause := "denied or of another CA"
+		if strings.Contains(err.Error(), "expired") {
+			cause = "expired or not yet valid by that member's clock"
+		}
+		return nil, incompatibleError{fmt.Errorf("member %q refused the certificate, which is %s: %w", s.target.Name, cause, err)}
 	} else if err != nil {
 		return nil, kv.Errorf(s.disconnectCode, `member %q did not finish its reply (%v); check "rootcast status" before trying again`,
 			s.target.Name, cmp.Or(s.ctx.Err(), err))

@@ -56,9 +56,9 @@ func (s *Server) serveRestore(call *adminCall, request admin.RestoreRequest) {
 }
 
 func (s *Server) checkRestore(request admin.RestoreRequest) error {
-	members := map[string]bool{}
+	members, spares := map[string]bool{}, map[string]bool{}
 	for _, peer := range s.Config.Members {
-		members[peer.Name] = !peer.IsLearner
+		members[peer.Name], spares[peer.Name] = !peer.IsLearner, peer.IsSpare
 	}
 	switch {
 	case request.Store == 0:
@@ -71,6 +71,9 @@ func (s *Server) checkRestore(request admin.RestoreRequest) error {
 	case !maps.Equal(members, request.Members):
 		return kv.Errorf(kv.CodeInvalidArgument,
 			"the member was started with members %v (name:votes), and the administrator's cluster file has %v", members, request.Members)
+	case request.Spares != nil && !maps.Equal(spares, request.Spares):
+		return kv.Errorf(kv.CodeInvalidArgument,
+			"the member was started with members %v (name:spare), and the administrator's cluster file has %v", spares, request.Spares)
 	case !s.Supervisor.IsReady():
 		return kv.Errorf(kv.CodeUnavailable, "the member's disk is busy with a recovery or another restore, or has failed")
 	}

@@ -103,6 +103,9 @@ func (r *Reader) VisitRecords(visit func(record []byte) error) error {
 	return err
 }
 
+// VerifyChecksums reads the remaining blocks, without the memory that Verify needs.
+func (r *Reader) VerifyChecksums() error { return r.VisitRecords(func([]byte) error { return nil }) }
+
 // Verify rebuilds the store in memory, as a restore does, and compares it with the Description.
 func (r *Reader) Verify() error {
 	importer := statemachine.NewImporter()

@@ -76,7 +76,7 @@ type Config struct {
 	GetExpiry func() kv.Expiry
 	// Memory defaults to UnlimitedMemory.
 	Memory Memory
-	// ReadWallClock defaults to time.Now. It only chooses the first version of a store, and the generation of a bootstrap.
+	// ReadWallClock defaults to time.Now. It only chooses the first version of a store and the generation of a bootstrap, and is compared with the peers'.
 	ReadWallClock func() time.Time
 
 	// TickInterval is the heartbeat interval. The election timeout is 8 to 16 ticks.

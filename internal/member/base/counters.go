@@ -82,11 +82,12 @@ const (
 	ReasonStalledDisk
 	ReasonShutdown
 	ReasonAdministrator
+	ReasonWallClock
 	LeaderChangeReasonCount
 )
 
 func (r LeaderChangeReason) String() string {
 	return [LeaderChangeReasonCount]string{
-		"start", "disconnected", "silent", "handover", "new_term", "no_quorum", "slow", "stalled_disk", "shutdown", "administrator",
+		"start", "disconnected", "silent", "handover", "new_term", "no_quorum", "slow", "stalled_disk", "shutdown", "administrator", "wall_clock",
 	}[r]
 }

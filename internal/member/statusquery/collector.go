@@ -79,8 +79,8 @@ func (c *Collector) describeMember() kv.MemberStatus {
 	root := c.applied.Snapshot.Tree.Root()
 	status := kv.MemberStatus{
 		Name: c.Config.Name, Version: c.applied.Snapshot.Version, RootHash: hex.EncodeToString(root[:]),
-		MemoryLimit: c.Config.Memory.GetLimit(),
-		Counters:    c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel),
+		MemoryLimit: c.Config.Memory.GetLimit(), UnixTime: c.Config.ReadWallClock().Unix(),
+		Counters: c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel),
 	}
 	status.CurrentGeneration, status.HasLostCommit = c.supervisor.GetCurrentGeneration(), c.supervisor.HasLostCommit()
 	status.LacksDisks = c.supervisor.LacksDisks()

@@ -34,6 +34,8 @@ type RestoreRequest struct {
 	Store kv.StoreID `json:"store"`
 	// Members tells, for the name of each member that receives this restore, whether it votes.
 	Members map[string]bool `json:"members"`
+	// Spares tells the same of spares. It is nil if the command or any member is of release 0.9.0.
+	Spares map[string]bool `json:"spares,omitempty"`
 	// Generation is the new store's. It must exceed every kv.MemberStatus.CurrentGeneration.
 	Generation uint64 `json:"generation"`
 	// FirstVersion is a lower bound on the new store's version.

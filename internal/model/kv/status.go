@@ -75,6 +75,8 @@ type MemberStatus struct {
 	MemoryLimit MemoryLimit `json:"memory_limit,omitzero"`
 	// Credentials is nil for an unreachable member.
 	Credentials *Expiry `json:"credentials,omitempty"`
+	// UnixTime is the member's wall clock, in seconds. Release 0.9.0 omits it.
+	UnixTime int64 `json:"unix_time,omitempty"`
 	// Counters holds totals since the process started, such as "fetched_nodes".
 	Counters map[string]uint64 `json:"counters,omitempty"`
 	// SlowReason is empty unless the member is clearly slower than the others.
