@@ -11,7 +11,6 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/node/config"
 	"holloway.example/rootcast/internal/platform/poll"
-	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // An admin.RestoreStep ends at either bound.
@@ -82,7 +81,7 @@ func (c *Client) buildRestoreRequest(ctx context.Context, store kv.StoreID, back
 		hasBrokerReport = hasBrokerReport || status.BrokerGeneration != 0
 		report := memberReport{rows: status.Members}
 		own := report.findRow(target.Name)
-		if own.SupportedFeatureLevel < uint32(statemachine.LevelIntegrity) {
+		if own.SupportedFeatureLevel < admin.RestoreSparesLevel {
 			request.Spares = nil
 		}
 		return admin.CheckGenerationSupport(own)

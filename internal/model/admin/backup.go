@@ -13,6 +13,9 @@ const (
 	// RestoreWindow bounds the unacknowledged steps of a restore.
 	RestoreWindow = 8
 
+	// RestoreSparesLevel is the kv.MemberStatus.SupportedFeatureLevel from which a member accepts RestoreRequest.Spares.
+	RestoreSparesLevel = 8
+
 	maxStepRecordCount = 1 << 16
 )
 
