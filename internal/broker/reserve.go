@@ -14,7 +14,7 @@ var _ server.RateReserver = (*backend)(nil)
 func (f *forwarder) Reserve(message *wire.Reserve, done func(*wire.ReserveReply, error)) {
 	leader := f.upstream.GetLeaderLink()
 	link := cmp.Or(leader, f.upstream.Parent())
-	if link.GetRevision() < wire.RevisionCapacity {
+	if link == nil {
 		done(&wire.ReserveReply{Count: message.Count}, nil)
 		return
 	}

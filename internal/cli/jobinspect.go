@@ -51,7 +51,7 @@ func inspectJob(ctx context.Context, connection *client.Client, prefix string) (
 	if result.awaited, err = connection.ListAwaitedKeys(ctx, prefix); err != nil {
 		result.awaitedError = err.Error()
 	} else if !result.awaited.IsComplete {
-		result.awaitedError = "a member or broker did not answer, or runs release 0.8.0"
+		result.awaitedError = "a member or broker did not answer"
 	}
 	return result, nil
 }

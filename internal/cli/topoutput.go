@@ -26,7 +26,6 @@ type topOutput struct {
 	MaxOmittedRate    float64           `json:"max_omitted_rate"`
 	MeasuredCount     int               `json:"measured_broker_count"`
 	UnansweredBrokers []string          `json:"unanswered_brokers"`
-	OutdatedBrokers   []string          `json:"outdated_brokers"`
 	UnansweredMembers map[string]string `json:"unanswered_members"`
 }
 
@@ -55,7 +54,7 @@ func convertUsage(cluster *config.Cluster, query *usage.Query, result *survey.Us
 		DurationSeconds: seconds, Order: metricNames[query.Order], Total: computeRates(result.Users.Total, seconds),
 		Users: convertUsageRows(result.Users.Rows, seconds, rowLimit), Prefixes: convertUsageRows(result.Keys.Rows, seconds, rowLimit),
 		MaxOmittedRate:    float64(max(result.Users.MaxError, result.Keys.MaxError)) / seconds,
-		UnansweredBrokers: []string{}, OutdatedBrokers: []string{}, UnansweredMembers: map[string]string{},
+		UnansweredBrokers: []string{}, UnansweredMembers: map[string]string{},
 	}
 	for index := range output.Prefixes {
 		row := &output.Prefixes[index]
@@ -68,17 +67,13 @@ func convertUsage(cluster *config.Cluster, query *usage.Query, result *survey.Us
 	for name, err := range result.MemberErrors {
 		output.UnansweredMembers[name] = err.Error()
 	}
-	isMeasured, isOutdated := map[string]bool{}, map[string]bool{}
+	isMeasured := map[string]bool{}
 	for _, name := range result.AnsweredBrokers {
 		isMeasured[name] = true
 	}
-	for _, name := range result.OutdatedBrokers {
-		isOutdated[name] = true
-	}
-	output.MeasuredCount, output.OutdatedBrokers = len(isMeasured), slices.AppendSeq(output.OutdatedBrokers, maps.Keys(isOutdated))
-	slices.Sort(output.OutdatedBrokers)
+	output.MeasuredCount = len(isMeasured)
 	for _, broker := range cluster.Brokers {
-		if !isMeasured[broker.Name] && !isOutdated[broker.Name] {
+		if !isMeasured[broker.Name] {
 			output.UnansweredBrokers = append(output.UnansweredBrokers, broker.Name)
 		}
 	}
@@ -109,12 +104,9 @@ func formatUsage(output topOutput) string {
 	const rateColumns = "REQUESTS/S\tCOMMITS/S\tRECEIVED/S\tSENT/S\tBROKERS\n"
 	var text strings.Builder
 	fmt.Fprintf(&text, "measured\t%d of %d brokers, for %gs\n", output.MeasuredCount,
-		output.MeasuredCount+len(output.UnansweredBrokers)+len(output.OutdatedBrokers), output.DurationSeconds)
+		output.MeasuredCount+len(output.UnansweredBrokers), output.DurationSeconds)
 	if names := output.UnansweredBrokers; len(names) > 0 {
 		fmt.Fprintf(&text, "no answer\t%d: %s\n", len(names), abbreviateHostList(names))
-	}
-	if names := output.OutdatedBrokers; len(names) > 0 {
-		fmt.Fprintf(&text, "release 0.8.0\t%d: %s; these and the brokers below them cannot be measured\n", len(names), abbreviateHostList(names))
 	}
 	text.WriteString(formatMemberErrors(output))
 	if output.MaxOmittedRate > 0 {

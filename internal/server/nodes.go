@@ -72,10 +72,6 @@ func (t *treeReader) serveFetch(r *Request, message *wire.Fetch) {
 		r.Fail(kv.Errorf(kv.CodePermissionDenied, "role %q may not fetch tree nodes", r.connection.peer.Role))
 		return
 	}
-	if message.ReadAheadBytes == tree.RootOnly && r.connection.revision < wire.RevisionCapacity {
-		// A relay of release 0.8.0 passes its child's read-ahead on, and itself needs the whole path.
-		message.ReadAheadBytes++
-	}
 	t.answerFetch(r, message, false)
 }
 

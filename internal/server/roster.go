@@ -15,7 +15,7 @@ func (s *Server) SetRoster(roster *wire.Roster) {
 
 // sendRoster sends only the roster of the connection's store.
 func (s *Server) sendRoster(c *connection) {
-	if c.isSubscribed && c.revision >= wire.RevisionCapacity && s.roster != nil && s.Store() != 0 && s.roster.Store == s.Store() {
+	if c.isSubscribed && s.roster != nil && s.Store() != 0 && s.roster.Store == s.Store() {
 		c.send(0, s.roster.LimitToRevision(c.revision))
 	}
 }

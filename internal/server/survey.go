@@ -57,9 +57,6 @@ func (t *surveyTable) handleReport(c *connection, id uint64, body []byte) error 
 	if own != nil {
 		own.RoundTripMicroseconds = uint64((t.loop.Now() - query.sentAt).Microseconds())
 		own.VersionLag = t.head.Version() - min(own.Version, t.head.Version())
-		if c.revision < wire.RevisionCapacity {
-			own.Release = kv.ReleaseBeforeRoster
-		}
 	}
 	query.forward(report)
 	return nil

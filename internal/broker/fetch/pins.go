@@ -34,8 +34,7 @@ type pinTable map[uint64]pinnedRoot
 func (n *Nodes) Pin(requested wire.Pin, done func(server.Snapshot, error)) {
 	now, version, pins := n.loop.Now(), requested.Version, n.pins
 	request := requested
-	// A parent of release 0.8.0 keeps every pin until it expires.
-	request.Timeout, request.IsReleased = upstream.SharedRequestTimeout, requested.IsReleased && n.upstream.Parent().GetRevision() >= wire.RevisionCapacity
+	request.Timeout = upstream.SharedRequestTimeout
 	isHeld := !request.IsTransient && !request.IsReleased
 	if requested.IsTransient {
 		pins = n.transientPins
@@ -67,9 +66,9 @@ func (n *Nodes) Pin(requested wire.Pin, done func(server.Snapshot, error)) {
 	})
 }
 
-// Unpin implements server.PinReleaser. The pin at an earlier parent, or at one of release 0.8.0, lasts until it expires.
+// Unpin implements server.PinReleaser. The pin at an earlier parent lasts until it expires.
 func (n *Nodes) Unpin(version uint64) {
-	if parent := n.upstream.Parent(); parent.GetRevision() >= wire.RevisionCapacity {
+	if parent := n.upstream.Parent(); parent != nil {
 		if pin, isKnown := n.pins[version]; isKnown {
 			pin.heldUntil = 0
 			n.pins[version] = pin

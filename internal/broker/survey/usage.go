@@ -1,15 +1,12 @@
 package survey
 
 import (
-	"errors"
 	"time"
 
 	"holloway.example/rootcast/internal/model/usage"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 )
-
-var errMemberOutdated = errors.New("it runs release 0.8.0")
 
 // UsageResult is the answer of the whole tree to a wire.UsageQuery.
 type UsageResult struct {
@@ -69,11 +66,7 @@ func (h *usageHandler) HandleFrame(frame []byte) {
 	c := h.collection
 	switch messageType, _, body, _ := wire.SplitFrame(frame); {
 	case messageType == wire.TypeWelcome && codec.Parse(body, &welcome) == nil:
-		if welcome.Revision < wire.RevisionCapacity {
-			h.HandleClose(errMemberOutdated)
-		} else {
-			h.conn.Send(codec.AppendFrame(nil, c.id, &c.query))
-		}
+		h.conn.Send(codec.AppendFrame(nil, c.id, &c.query))
 	case messageType == wire.TypeUsageReport && codec.Parse(body, &report) == nil:
 		report.NameSender(h.memberName)
 		c.merger.Add(&report.Report)

@@ -3,7 +3,6 @@ package adminclient
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"sync/atomic"
 
 	"holloway.example/rootcast/internal/model/admin"
-	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/node/config"
 	"holloway.example/rootcast/internal/node/credentials"
@@ -129,9 +127,6 @@ func (c *Client) learnRoster(ctx context.Context) {
 func (c *Client) ListMemberNames(ctx context.Context) ([]string, error) {
 	roster := new(wire.Roster)
 	err := c.callLeader(ctx, admin.RosterRequest{}, decodeResult(roster))
-	if errors.Is(err, kv.ErrInvalidArgument) && !strings.Contains(err.Error(), admin.RosterLevelAdvice) {
-		err = fmt.Errorf("%s (%w)", admin.RosterLevelAdvice, err)
-	}
 	c.bindStore()
 	return wire.ListNames(roster.Members), err
 }

@@ -18,7 +18,8 @@ const maxDenialBytes = 512 << 10
 
 func checkRosterLevel(level statemachine.FeatureLevel) error {
 	if level < statemachine.LevelCapacity {
-		return newChangeRefusal("the store is at feature level %d, and %s", level, admin.RosterLevelAdvice)
+		return newChangeRefusal("the store is at feature level %d, and spares, replacements and denials in the store need feature level 7: "+
+			"start or remove each member that is unreachable", level)
 	}
 	return nil
 }

@@ -55,9 +55,7 @@ func (s *Supervisor) checkForce(status kv.Status, selection rejoin.Selection) er
 	}
 	// The status includes the members that answer no poll: learners, and voters that are out of service.
 	for _, member := range status.Members {
-		if err := admin.CheckGenerationSupport(member); err != nil {
-			return err
-		} else if member.Name == s.Config.Name || !s.disk.Durable.HasLog() {
+		if member.Name == s.Config.Name || !s.disk.Durable.HasLog() {
 			continue
 		}
 		if err := selection.CheckLogs(s.disk.Durable.DescribeLog(), admin.DescribeLog(member), s.known.FindName(member.Name).RaftID); err != nil {

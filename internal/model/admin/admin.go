@@ -20,7 +20,7 @@ const (
 	FrameData = 'D'
 	// FrameRedirect precedes a Redirect as JSON. The request was not executed.
 	FrameRedirect = 'R'
-	// FrameRosterStamp precedes a RosterStamp as JSON. It may follow the final frame of a leader, where release 0.8.0 does not read.
+	// FrameRosterStamp precedes a RosterStamp as JSON. It may follow the final frame of a leader.
 	FrameRosterStamp = 'S'
 )
 

@@ -8,8 +8,6 @@ import (
 const (
 	// AuthorityName is the name in the certificate that sends a DenyRequest. The holder of the authority's key issues it, and never saves it.
 	AuthorityName = "ca.key"
-	// RosterLevelAdvice ends the refusal of a request that a store with a member of release 0.8.0 cannot execute.
-	RosterLevelAdvice = "spares, replacements and denials in the store need feature level 7: first run release 0.9.0 or later on every member"
 )
 
 // RosterRequest makes the leader answer with a wire.Roster.

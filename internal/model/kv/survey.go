@@ -9,11 +9,8 @@ const (
 	BrokerOK      = "ok"
 )
 
-// UnknownRelease is the release of a broker whose answer passed a node of release 0.8.0.
+// UnknownRelease is the release of a broker that reports none.
 const UnknownRelease = "unknown"
-
-// ReleaseBeforeRoster is the release of a broker that does not report its own.
-const ReleaseBeforeRoster = "0.8.0 or earlier"
 
 // BrokerSurvey describes every broker of the tree.
 type BrokerSurvey struct {

@@ -164,7 +164,7 @@ func (s *scanner) scanLeaf(e encoding, start []byte) bool {
 	return true
 }
 
-// RootOnly is the read-ahead with which Collect visits only the view's root. Release 0.8.0 takes it as a size, and visits a superset.
+// RootOnly is the read-ahead with which Collect visits only the view's root.
 const RootOnly = 1
 
 // Collect visits the view's root and the nodes down to key's leaf, and then the

@@ -54,7 +54,7 @@ type SurveyResult struct {
 	// RoundTripMicroseconds is from the parent's SurveyQuery to this result, on the parent's clock.
 	// VersionLag is the parent's version at that time, less Version.
 	RoundTripMicroseconds, VersionLag uint64
-	// Release is the node's, or empty if a node below RevisionCapacity has forwarded the result.
+	// Release is the node's.
 	Release string
 	// Each loop of a relay has its own parent and children, and answers by itself. LoopCount is 0 for a node that
 	// answers once, or if a node below RevisionIntegrity has forwarded the result.
@@ -112,9 +112,6 @@ func (m *SurveyReport) Code(c *Codec) {
 // LimitToRevision clears the fields that a receiver of revision does not know, and returns m.
 func (m *SurveyReport) LimitToRevision(revision uint32) *SurveyReport {
 	for index := range m.Results {
-		if revision < RevisionCapacity {
-			m.Results[index].Release = ""
-		}
 		if revision < RevisionIntegrity {
 			m.Results[index].LoopIndex, m.Results[index].LoopCount = 0, 0
 		}

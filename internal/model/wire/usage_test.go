@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"reflect"
 	"testing"
 	"time"
 
@@ -43,16 +42,11 @@ func TestPeekFirstKey(t *testing.T) {
 	}
 }
 
-func TestSurveyReportHasReleasesOnlyFromRevisionCapacity(t *testing.T) {
+func TestSurveyReportHasReleasesAtOldestRevision(t *testing.T) {
 	var codec Codec
 	report := &SurveyReport{Results: []SurveyResult{{Name: "a"}, {Name: "b", Release: "0.9.0"}}}
 	var decoded SurveyReport
-	if err := codec.Parse(codec.Append(nil, report.LimitToRevision(RevisionCapacity)), &decoded); err != nil || decoded.Results[1].Release != "0.9.0" {
+	if err := codec.Parse(codec.Append(nil, report.LimitToRevision(OldestRevision)), &decoded); err != nil || decoded.Results[1].Release != "0.9.0" {
 		t.Errorf("decoded %+v, %v", decoded, err)
-	}
-	const oldestEncoding = "\x02\x01a\x00\x00\x00\x00\x00\x00\x01b\x00\x00\x00\x00\x00\x00"
-	encoded := codec.Append(nil, report.LimitToRevision(OldestClientRevision))
-	if err := codec.Parse(encoded, &decoded); err != nil || string(encoded) != oldestEncoding || !reflect.DeepEqual(&decoded, report) {
-		t.Errorf("encoded %q, and decoded %+v, %v; expected %q", encoded, decoded, err, oldestEncoding)
 	}
 }
