@@ -158,6 +158,7 @@ linters:
           files: ["**/internal/member/frontend/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/platform/budget
             - holloway.example/rootcast/internal/platform/event$
             - holloway.example/rootcast/internal/platform/flow
             - holloway.example/rootcast/internal/model/kv

@@ -18,10 +18,11 @@ const (
 
 // account is a restricted user. It exists from the user's first welcomed connection until its last grant is revoked.
 type account struct {
-	share
 	user   uint32
 	access kv.Access
 	output userOutput
+	// connectionCount is the number of its welcomed connections.
+	connectionCount int
 }
 
 // accessCheck returns nil or the reason for a refusal.
@@ -59,6 +60,10 @@ func newAuthorizer(loop event.Loop, head *Head, connections *connectionSet, conf
 
 func (a *authorizer) isRestricted(user uint32) bool { return user != 0 && user != a.ownerUID }
 
+func (a *authorizer) isRestrictedPeer(peer event.Peer) bool {
+	return peer.Role == event.RoleLocal && a.isRestricted(peer.UID)
+}
+
 // refreshPolicy calls done when the policy covers every change that was acknowledged before the
 // call. That needs no wait of its own, because an announcement precedes the reply to a ReadIndex.
 func (a *authorizer) refreshPolicy(deadline time.Duration, done func(error)) {
@@ -72,7 +77,7 @@ func (a *authorizer) refreshPolicy(deadline time.Duration, done func(error)) {
 
 // startHelloTimer is called for each new connection.
 func (a *authorizer) startHelloTimer(c *connection) {
-	if c.peer.Role == event.RoleLocal && a.isRestricted(c.peer.UID) {
+	if a.isRestrictedPeer(c.peer) {
 		c.helloTimer = a.loop.NewTimer(func() {
 			a.connections.close(c, kv.Errorf(kv.CodeUnavailable, "user %d was not admitted within %s", c.peer.UID, helloTimeout))
 		})
@@ -89,7 +94,7 @@ func (c *connection) stopHelloTimer() {
 // admitUser calls welcome, now or later, or closes c if its user has no grant. actingUser is wire.Hello.User.
 func (a *authorizer) admitUser(c *connection, actingUser uint32, welcome func()) error {
 	user := actingUser
-	if c.peer.Role == event.RoleLocal && a.isRestricted(c.peer.UID) {
+	if a.isRestrictedPeer(c.peer) {
 		user = c.peer.UID
 		if actingUser != 0 && actingUser != user {
 			return kv.Errorf(kv.CodePermissionDenied, "user %d may not act as user %d", user, actingUser)
@@ -109,8 +114,12 @@ func (a *authorizer) admitUser(c *connection, actingUser uint32, welcome func())
 				a.accounts[user] = &account{user: user, access: access}
 				a.onNewAccount()
 			}
-			c.account, c.share = a.accounts[user], &a.accounts[user].share
-			c.accountConnectionCount++
+			c.account = a.accounts[user]
+			c.account.connectionCount++
+			if memory := a.connections.memory; c.share.user != user {
+				memory.removeConnection(c)
+				memory.addConnection(c, memory.openUserShare(user))
+			}
 			c.stopHelloTimer()
 			welcome()
 		}

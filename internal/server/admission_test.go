@@ -29,7 +29,7 @@ func (h *admissionHost) submitKey(key string, replies map[string]wire.Message) *
 	part := h.codec.Append(nil, &wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: key}}}})
 	h.frame = h.codec.Append(h.frame[:0], &wire.CommitBody{Txn: wire.NewMergedTxn("start", append([]byte{byte(len(part))}, part...))})
 	message := &wire.Commit{Timeout: time.Second, Body: h.frame}
-	r := h.server.requests.add(h.server.fences.origin, 0, message, len(message.Body))
+	r := h.server.requests.add(h.server.fences.origin, h.server.fences.origin.share, 0, message, len(message.Body))
 	r.receiveReply = func(reply wire.Message) { replies[key] = reply }
 	h.server.commits.submitCommit(r, message)
 	return r

@@ -274,7 +274,7 @@ func (h *arrivalSet) sendCall() {
 	message.TTL, message.IsProvisional, message.IsConfirmed = min(h.latestDeadline-now, wire.MaxArrivalSetTTL), h.isProvisional, h.isChallenged
 	h.sentCount, h.isChallenged, h.nextCallTime = len(h.arrivals), false, now+h.computeCallInterval(now)
 	h.timer.Reset(max(min(h.nextRenewalTime, h.earliestDeadline)-now, 0))
-	h.table.arrive(h.key.buildMessage(h.callTimeout, message), func(reply *wire.ArriveReply, err error) {
+	h.table.arrive(h.key.buildMessage(h.callTimeout, h.opener.user, message), func(reply *wire.ArriveReply, err error) {
 		h.lastAnswerTime = h.table.loop.Now()
 		switch {
 		case h.isRemoved:
@@ -359,8 +359,8 @@ type arrivalKey struct {
 	size  uint32
 }
 
-func (k arrivalKey) buildMessage(timeout time.Duration, arrivalSets ...wire.ArrivalSet) *wire.ArrivalSets {
-	return &wire.ArrivalSets{Timeout: timeout, Name: k.name, Round: k.round, Size: k.size, ArrivalSets: arrivalSets}
+func (k arrivalKey) buildMessage(timeout time.Duration, user uint32, arrivalSets ...wire.ArrivalSet) *wire.ArrivalSets {
+	return &wire.ArrivalSets{Timeout: timeout, Name: k.name, Round: k.round, Size: k.size, ArrivalSets: arrivalSets, User: user}
 }
 
 // serveArrivalSets keeps no state beyond the request, so a child may send its next one on any path.
@@ -382,6 +382,7 @@ func (t *arrivalSetTable) serveArrivalSets(r *Request, message *wire.ArrivalSets
 		forwarded.groups[key] = new(mergedGroup[wire.ArriveReply])
 	}
 	group := forwarded.join(key, r.deadline, answer)
+	group.user = message.User
 	group.arrivalSets, group.callerCount = append(group.arrivalSets, message.ArrivalSets...), group.callerCount+callerCount
 }
 
@@ -398,6 +399,6 @@ func (t *arrivalSetTable) forwardRoundReply(r *Request) func(*wire.ReadIndexRepl
 }
 
 func (t *arrivalSetTable) forwardArrivalSets(key arrivalKey, group *mergedGroup[wire.ArriveReply]) {
-	t.arrive(key.buildMessage(group.deadline-t.loop.Now(), group.arrivalSets...), group.complete)
+	t.arrive(key.buildMessage(group.deadline-t.loop.Now(), group.user, group.arrivalSets...), group.complete)
 	group.arrivalSets = nil
 }

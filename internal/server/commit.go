@@ -45,13 +45,13 @@ func newCommitter(head *Head, access *authorizer, broker BrokerBackend, commit f
 
 // handleSmallCommit is startRequest for a reusableCommit. It allocates nothing.
 func (c *committer) handleSmallCommit(requests *requestTable, sender *connection, id uint64, body []byte) error {
-	if err := requests.memory.checkCapacity(sender, wire.TypeCommit, len(body)); err != nil {
+	if err := requests.memory.checkCapacity(sender.share, wire.TypeCommit, len(body)); err != nil {
 		sender.send(id, wire.NewError(err))
 		return nil
 	}
 	reusable := c.freeCommits.Take(c.allocateCommit)
 	r, message := &reusable.request, &reusable.message
-	*r, *message = Request{}, wire.Commit{}
+	*r, *message = Request{holder: sender.share}, wire.Commit{}
 	if err := c.codec.Parse(body, message); err != nil {
 		return err
 	}

@@ -78,20 +78,28 @@ func (t *comparisonTable) forward(r *Request, message wire.Watch) {
 		shared.waiting.add(r)
 		return
 	}
+	opener := r.holder
+	if !r.proceed(t.memory.checkLongLived(opener, opener.measureRequestBytes(), key.getCost(), t.memory.watchBytes)) {
+		return
+	}
 	opened := &comparison{key: key, deadline: now + message.Timeout}
 	opened.waiting.add(r)
 	t.byKey[key] = opened
-	opener := r.connection.share
-	t.memory.chargeFeed(opener, key.getCost())
+	t.memory.chargeCall(opener, key.getCost())
 	t.watch(&message, func(reply *wire.WatchReply, err error) {
-		t.memory.chargeFeed(opener, -key.getCost())
+		t.memory.chargeCall(opener, -key.getCost())
 		isCurrent := t.byKey[key] == opened
 		if isCurrent {
 			delete(t.byKey, key)
 		}
 		if err != nil {
 			for len(opened.waiting.requests) > 0 {
-				opened.waiting.requests[0].Fail(err)
+				waiting := opened.waiting.requests[0]
+				if opened.waiting.remove(waiting); waiting.isRefusedForAnother(opener, err) {
+					t.queue.dispatch(waiting.watcher)
+				} else {
+					waiting.Fail(err)
+				}
 			}
 			return
 		}

@@ -53,9 +53,7 @@ type connection struct {
 	helloTimer event.Timer
 	// bytesAfterWatchReply is the size of the frames that have followed the last large wire.WatchReply.
 	bytesAfterWatchReply int
-	// wideReadPosition is the priority of the connection's last read in the WideReadQueue.
-	wideReadPosition uint64
-	usage            *userUsage
+	usage                *userUsage
 	// user is a client's Unix user, and sampleCount the number of its requests whose replies a meter awaits.
 	user        uint32
 	sampleCount int
@@ -127,9 +125,9 @@ type connectionSet struct {
 	subscriberCount int
 }
 
-func (s *connectionSet) add(c *connection) {
+func (s *connectionSet) add(c *connection, holder *share) {
 	c.index, s.open = len(s.open), append(s.open, c)
-	s.memory.connectionCount++
+	s.memory.addConnection(c, holder)
 }
 
 func (s *connectionSet) close(c *connection, reason error) {
@@ -147,7 +145,7 @@ func (s *connectionSet) remove(c *connection) {
 	c.usage.removeConnection()
 	c.stopHelloTimer()
 	if c.account != nil {
-		c.accountConnectionCount--
+		c.account.connectionCount--
 	}
 	for len(c.requests) > 0 {
 		c.requests[0].finish()
@@ -163,7 +161,7 @@ func (s *connectionSet) remove(c *connection) {
 	var moved *connection
 	s.open, moved = swapRemove(s.open, c.index)
 	moved.index = c.index
-	s.memory.connectionCount--
+	s.memory.removeConnection(c)
 }
 
 // swapRemove moves the last element to index, and returns the shortened slice and that element.

@@ -12,12 +12,20 @@ import (
 
 // Accept implements event.Acceptor.
 func (s *Server) Accept(conn event.Conn, peer event.Peer) event.Handler {
-	c := &connection{sender: s.sender, conn: conn, peer: peer, share: &share{}}
+	c := &connection{sender: s.sender, conn: conn, peer: peer}
 	s.access.startHelloTimer(c)
 	if paced, isPaced := conn.(event.PacedConn); isPaced {
 		paced.PaceLargeInput(s.Background)
 	}
-	s.connections.add(c)
+	if !s.access.isRestrictedPeer(peer) {
+		s.connections.add(c, &share{})
+		return &connectionHandler{s, c}
+	}
+	holder := s.memory.openUserShare(peer.UID)
+	if err := s.memory.checkConnection(holder); err != nil {
+		s.loop.Defer(func() { s.connections.close(c, err) })
+	}
+	s.connections.add(c, holder)
 	return &connectionHandler{s, c}
 }
 
@@ -167,10 +175,6 @@ func startRequest[M any, P interface {
 	wire.Request
 }](s *Server, c *connection, id uint64, body []byte, serve func(*Request, P),
 ) error {
-	if err := s.memory.checkCapacity(c, P(nil).Type(), len(body)); err != nil {
-		c.send(id, wire.NewError(err))
-		return nil
-	}
 	message := P(new(M))
 	// The body of a commit or a fence was copied by the time that serve returns.
 	isCopied := message.Type() == wire.TypeCommit || message.Type() == wire.TypeFence
@@ -180,7 +184,12 @@ func startRequest[M any, P interface {
 	if err := s.codec.Parse(body, message); err != nil {
 		return err
 	}
-	r := s.requests.add(c, id, message, len(body))
+	holder := s.memory.selectHolder(c, message)
+	if err := s.memory.checkCapacity(holder, message.Type(), len(body)); err != nil {
+		c.send(id, wire.NewError(err))
+		return nil
+	}
+	r := s.requests.add(c, holder, id, message, len(body))
 	switch {
 	case c.account != nil:
 		s.serveRestricted(r, message, func() { serve(r, message) })

@@ -79,7 +79,7 @@ func (t *fenceTable) submitGatherCommit(user uint32, timeout time.Duration, oper
 	t.lastSequence++
 	body := wire.CommitBody{ID: wire.NewGroupID(t.mergerID, t.lastSequence), RecentIndex: t.requests.head.logIndex, Txn: kv.Txn{Operations: operations}, User: user}
 	message := &wire.Commit{Timeout: timeout, Body: t.codec.Append(nil, &body)}
-	r := t.requests.add(t.origin, t.lastSequence, message, len(message.Body))
+	r := t.requests.add(t.origin, t.origin.share, t.lastSequence, message, len(message.Body))
 	r.receiveReply = done
 	t.commits.submitCommit(r, message)
 }

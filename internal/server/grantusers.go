@@ -40,7 +40,7 @@ func (a *authorizer) subscribeUser(user uint32) (isCovered bool) {
 	}
 	maps.DeleteFunc(a.helloTimes, func(other uint32, helloTime time.Duration) bool {
 		known := a.accounts[other]
-		return !isWaiting[other] && (known == nil || known.accountConnectionCount == 0 && now-helloTime >= idleUserTimeout)
+		return !isWaiting[other] && (known == nil || known.connectionCount == 0 && now-helloTime >= idleUserTimeout)
 	})
 	a.subscriber.SubscribeUsers(slices.Sorted(maps.Keys(a.helloTimes)))
 	return !*a.isPolicyPartial

@@ -52,29 +52,23 @@ func (t *keyWaitTable) joinKeyWait(r *Request, key []byte) {
 		wait.add(r)
 		return
 	}
-	c, cost := r.connection, requestOverheadBytes+len(key)
-	if !isWithinShare(c.keyWaitBytes+cost, t.memory.keyWaitBytes, t.memory.limitBytes/2) {
-		r.Fail(kv.Errorf(kv.CodeOverloaded, "awaited keys take %d bytes, %d of them from this connection", t.memory.keyWaitBytes, c.keyWaitBytes))
-		return
-	}
+	opener, cost := r.holder, requestOverheadBytes+len(key)
 	wait := &keyWait{}
 	wait.add(r)
 	t.byKey[string(key)] = wait
-	t.memory.keyWaitBytes += cost
-	c.keyWaitBytes += cost
+	t.memory.chargeCall(opener, cost)
 	timeout := min(r.deadline-t.loop.Now(), maxKeyWaitTimeout)
-	message := &wire.WaitKey{Timeout: timeout, Freshness: wire.Freshness{Version: t.head.Version()}, Key: key}
+	message := &wire.WaitKey{Timeout: timeout, Freshness: wire.Freshness{Version: t.head.Version()}, Key: key, User: opener.user}
 	t.waitForKey(message, func(reply *wire.ReadReply, err error) {
 		delete(t.byKey, string(key))
-		t.memory.keyWaitBytes -= cost
-		c.keyWaitBytes -= cost
+		t.memory.chargeCall(opener, -cost)
 		for len(wait.requests) > 0 {
 			waiting := wait.requests[0]
 			wait.remove(waiting)
 			switch {
 			case err == nil && reply.Version >= waiting.minVersion:
 				waiting.replyWithItems(reply, key)
-			case err == nil || kv.CodeOf(err) == kv.CodeNotFresh:
+			case err == nil || kv.CodeOf(err) == kv.CodeNotFresh || waiting.isRefusedForAnother(opener, err):
 				t.readAwaitedKey(waiting, wire.Freshness{Version: waiting.minVersion}, key)
 			default:
 				waiting.Fail(err)

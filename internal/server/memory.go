@@ -7,121 +7,111 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/budget"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // connectionOverheadBytes estimates the memory of a connection besides its buffers.
 const connectionOverheadBytes = 1024
 
-// memoryLedger holds the sizes of a server's tables, and reports their sum to the memory budget. Each table updates its own fields.
+// memoryLedger holds the sizes of a server's tables, in total and for each share, and reports their sum to the memory budget.
+// Each of its checks applies budget.IsWithinShare.
 type memoryLedger struct {
 	memoryBudget *budget.MemoryBudget
 	// limitBytes is Options.PendingBytes, from which each table derives its own bound.
 	limitBytes int
 	// pendingBytes is the cost of the requests other than watches, and includes commitBodyBytes.
 	pendingBytes, commitBodyBytes int
-	// watchBytes is the cost of the watches and their feeds, and stepBytes that of the feeds' changes.
-	watchBytes, stepBytes         int
-	keyWaitBytes, connectionCount int
+	// watchBytes is what the shares have reserved for watches and feeds.
+	watchBytes                 int
+	callBytes, connectionCount int
 	// openWatchBytes is the part of watchBytes that is known to have callers. See withdrawsWatches.
 	openWatchBytes int
-	// comparisonBytes is the cost of the replies that a comparisonTable caches.
-	comparisonBytes int
+	// stepBytes is the cost of the feeds' changes, and comparisonBytes that of the replies that a comparisonTable
+	// caches. They belong to no share, so they have bounds of their own and never cause a refusal.
+	stepBytes, comparisonBytes int
+
+	userShares map[uint32]*share
+	// expiryTimer calls expireShares, and runs while isExpiryScheduled.
+	expiryTimer       event.Timer
+	isExpiryScheduled bool
 }
 
-// share is the part of the server's bounded tables that one party holds: a
-// connection with full access, or all connections of a restricted user.
-type share struct {
-	pendingBytes int // the total cost of the unanswered requests
-	watchBytes   int // that of the watches, which pendingBytes omits
-	keyWaitBytes int // that of the backend calls that its key waits opened
-	feedBytes    int // that of the feeds and comparisons that its watches opened
-	// largeCommitBytes is the part of pendingBytes that is the bodies of large commits.
-	largeCommitBytes int
-	// accountConnectionCount is the number of a restricted user's connections, and zero for full access.
-	accountConnectionCount int
-	// arrivalCounts holds, by barrier name, the arrivals that the backend has not answered.
-	arrivalCounts map[string]int
-	pins          clientPins
+// countAdmittedBytes omits the bodies of commits, which the backend has copied or handed to the transport.
+func (m *memoryLedger) countAdmittedBytes() int {
+	return m.pendingBytes - m.commitBodyBytes + m.watchBytes + m.callBytes + m.connectionCount*connectionOverheadBytes
 }
 
-// measureLongLivedBytes returns what counts against a new watch or key wait. Feeds and backend calls outlive their
-// requests. A connection with full access is charged for them only to the extent that they exceed its open requests.
-func (s *share) measureLongLivedBytes() int {
-	requestBytes, backendBytes := s.pendingBytes-s.largeCommitBytes+s.watchBytes, s.feedBytes+s.keyWaitBytes
-	if s.accountConnectionCount == 0 {
-		return max(requestBytes, backendBytes)
-	}
-	return requestBytes + backendBytes + s.accountConnectionCount*connectionOverheadBytes
-}
-
-// chargeFeed adds the cost of a feed or of a comparison's call, or releases it if addedBytes is negative.
-func (m *memoryLedger) chargeFeed(opener *share, addedBytes int) {
-	m.watchBytes += addedBytes
-	opener.feedBytes += addedBytes
-}
-
-// isWithinShare lets a share hold no more of a budget than remains free, so
-// one party always leaves memory for the others.
-func isWithinShare(connectionBytes, totalBytes, limitBytes int) bool {
-	return connectionBytes <= limitBytes-totalBytes
-}
-
-// countBytes omits the bodies of commits, which the backend has copied or handed to the transport.
 func (m *memoryLedger) countBytes() int {
-	return m.pendingBytes - m.commitBodyBytes + m.watchBytes + m.stepBytes + m.comparisonBytes + m.keyWaitBytes + m.connectionCount*connectionOverheadBytes
+	return m.countAdmittedBytes() + m.stepBytes + m.comparisonBytes
 }
 
-// checkCapacity returns an error unless a new request of c fits.
-func (m *memoryLedger) checkCapacity(c *connection, messageType wire.Type, bodyBytes int) error {
-	holder := c.share
-	if messageType == wire.TypeWatch && c.withdrawsWatches() {
-		if err := m.checkWatchLimit(holder, bodyBytes+requestOverheadBytes); err != nil {
-			return err
-		}
-	}
+// chargeCall adds the cost of a backend call, or releases it if addedBytes is negative.
+func (m *memoryLedger) chargeCall(opener *share, addedBytes int) {
+	m.callBytes += addedBytes
+	opener.callBytes += addedBytes
+}
+
+// checkCapacity returns an error unless a new request of holder fits.
+func (m *memoryLedger) checkCapacity(holder *share, messageType wire.Type, bodyBytes int) error {
 	heldBytes := holder.pendingBytes
 	if messageType != wire.TypeCommit || bodyBytes <= wire.MaxSmallCommitBytes {
-		// One large commit can exceed a share, and must not block its holder's other requests.
 		heldBytes -= holder.largeCommitBytes
 	}
-	if !isWithinShare(heldBytes+bodyBytes+requestOverheadBytes, m.pendingBytes, m.limitBytes) {
-		return kv.Errorf(kv.CodeOverloaded, "unanswered requests take %d of %d bytes, %d of them from this connection",
-			m.pendingBytes, m.limitBytes, holder.pendingBytes)
+	if !budget.IsWithinShare(heldBytes+bodyBytes+requestOverheadBytes, m.pendingBytes, m.limitBytes) {
+		return kv.Errorf(kv.CodeOverloaded, "unanswered requests take %d of %d bytes, %d of them from %s",
+			m.pendingBytes, m.limitBytes, holder.pendingBytes, holder.describeHolder())
 	}
-	if messageType == wire.TypeCommit {
-		bodyBytes = 0
+	switch messageType {
+	case wire.TypeCommit:
+		return m.checkRequest(holder, requestOverheadBytes)
+	case wire.TypeWaitKey:
+		return m.checkLongLived(holder, holder.measureLongLivedBytes(), bodyBytes+requestOverheadBytes, m.watchBytes)
+	default:
+		return m.checkRequest(holder, bodyBytes+requestOverheadBytes)
 	}
-	return m.checkMemory(holder, messageType, bodyBytes+requestOverheadBytes)
 }
 
-// checkWatchLimit counts only what lasts as long as clients keep watching. Its error is final, because a retry could wait without end.
-func (m *memoryLedger) checkWatchLimit(holder *share, addedBytes int) error {
-	totalBytes := m.openWatchBytes + m.connectionCount*connectionOverheadBytes
-	if limit := min(m.limitBytes/8*7, m.memoryBudget.GetWatchLimit()); !isWithinShare(holder.watchBytes+addedBytes, totalBytes, limit) {
+// checkRequest returns an error unless the requests of holder may retain addedBytes more.
+func (m *memoryLedger) checkRequest(holder *share, addedBytes int) error {
+	return m.checkMemory(holder, holder.measureRequestBytes(), addedBytes, m.memoryBudget.GetRequestLimit(m.watchBytes))
+}
+
+// checkConnection returns an error unless holder may open another connection.
+func (m *memoryLedger) checkConnection(holder *share) error {
+	heldBytes := holder.measureRequestBytes() + holder.connectionCount*connectionOverheadBytes
+	return m.checkMemory(holder, heldBytes, connectionOverheadBytes, m.memoryBudget.GetRequestLimit(m.watchBytes))
+}
+
+// checkLongLived is checkMemory for what may wait without end. That leaves an eighth of the usual limit to reads and commits, even
+// of its own holder. watchBytes is the argument of budget.MemoryBudget.GetRequestLimit.
+func (m *memoryLedger) checkLongLived(holder *share, heldBytes, addedBytes, watchBytes int) error {
+	return m.checkMemory(holder, heldBytes, addedBytes, m.memoryBudget.GetRequestLimit(watchBytes)-m.memoryBudget.GetRequestLimit(0)/8)
+}
+
+// checkWatch returns an error unless a watch of r's holder fits, which takes watchBytes and opens a feed of feedBytes.
+func (m *memoryLedger) checkWatch(r *Request, watchBytes, feedBytes int) error {
+	holder := r.holder
+	addedBytes := max(holder.watches.measureGrowth(watchBytes), holder.feeds.measureGrowth(feedBytes))
+	if addedBytes == 0 {
+		return nil
+	}
+	// This counts only what lasts as long as clients keep watching. Its error is final, because a retry could wait without end.
+	totalBytes, limit := m.openWatchBytes+m.connectionCount*connectionOverheadBytes, min(m.limitBytes/8*7, m.memoryBudget.GetWatchLimit())
+	if heldBytes := holder.watches.usedBytes; r.connection.withdrawsWatches() && !budget.IsWithinShare(heldBytes+watchBytes, totalBytes, limit) {
 		return kv.Errorf(kv.CodeQuotaExceeded, "too many watches: with the connections they take %d of a server's %d bytes, and "+
-			"this client's requests, which take %d, may not exceed what remains free", totalBytes, limit, holder.watchBytes)
+			"those of %s, which take %d, may not exceed what remains free", totalBytes, limit, holder.describeHolder(), heldBytes)
 	}
-	return nil
+	return m.checkLongLived(holder, holder.measureLongLivedBytes(), addedBytes, math.MaxInt)
 }
 
-// checkMemory applies the budget that all tables share to a request of holder that would retain addedBytes.
+// checkMemory applies the budget that all tables share to addedBytes more of holder, against which heldBytes count.
 // See journal/broker-memory.md.
-func (m *memoryLedger) checkMemory(holder *share, messageType wire.Type, addedBytes int) error {
-	heldBytes, totalBytes, limit := holder.pendingBytes-holder.largeCommitBytes, m.countBytes(), m.memoryBudget.GetRequestLimit(m.watchBytes)
-	if messageType == wire.TypeWatch || messageType == wire.TypeWaitKey {
-		heldBytes = holder.measureLongLivedBytes()
-		if messageType == wire.TypeWatch {
-			// Like checkWatchLimit, this counts a restricted user's watch and its feed as one.
-			heldBytes, limit = heldBytes/min(1+holder.accountConnectionCount, 2), m.memoryBudget.GetRequestLimit(math.MaxInt)
-		}
-		// Both are long-lived, so they leave an eighth of the usual limit to reads and commits, even of their own connection.
-		limit -= m.memoryBudget.GetRequestLimit(0) / 8
+func (m *memoryLedger) checkMemory(holder *share, heldBytes, addedBytes, limit int) error {
+	if totalBytes := m.countAdmittedBytes(); !budget.IsWithinShare(heldBytes+addedBytes, totalBytes, limit) {
+		return kv.Errorf(kv.CodeOverloaded, "requests, watches and connections take %d of %d bytes, %d of them from %s",
+			totalBytes, limit, heldBytes, holder.describeHolder())
 	}
-	if !isWithinShare(heldBytes+addedBytes, totalBytes, limit) {
-		return kv.Errorf(kv.CodeOverloaded, "requests, watches and connections take %d of %d bytes, %d of them from this connection",
-			totalBytes, limit, heldBytes)
-	}
-	m.memoryBudget.SetRequestBytes(totalBytes + addedBytes)
+	m.memoryBudget.SetRequestBytes(m.countBytes() + addedBytes)
 	return nil
 }
 
@@ -134,12 +124,12 @@ func (s *Server) DropReadScratch() { s.reads.lookup, s.sender.sharedItems = new(
 func (r *Request) addCost(addedBytes int) {
 	r.cost += addedBytes
 	r.table.memory.pendingBytes += addedBytes
-	r.connection.pendingBytes += addedBytes
+	r.holder.pendingBytes += addedBytes
 }
 
 // raiseCost charges the request for addedBytes more, or fails it. It reports whether the request goes on.
 func (r *Request) raiseCost(addedBytes int) bool {
-	if r.proceed(r.table.memory.checkMemory(r.connection.share, r.messageType, addedBytes)) {
+	if r.proceed(r.table.memory.checkRequest(r.holder, addedBytes)) {
 		r.addCost(addedBytes)
 	}
 	return !r.isFinished
@@ -155,7 +145,7 @@ func (r *Request) ChargeCommitBody() {
 func (r *Request) countCommitBody(sign int) {
 	r.table.memory.commitBodyBytes += sign * r.commitBodyBytes
 	if r.commitBodyBytes > wire.MaxSmallCommitBytes {
-		r.connection.largeCommitBytes += sign * r.commitBodyBytes
+		r.holder.largeCommitBytes += sign * r.commitBodyBytes
 	}
 }
 

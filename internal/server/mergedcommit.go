@@ -59,7 +59,7 @@ func (m *mergedCommit) submit(bodies []byte, done func(wire.Message)) {
 	// A queue copies the body, as it does that of a child's commit.
 	t.mergedBody = m.appendBody(t.mergedBody[:0], bodies)
 	message := &wire.Commit{Timeout: wire.MaxFenceTimeout, Body: t.mergedBody}
-	m.request = t.requests.add(t.origin, m.id.Sequence, message, 0) // The parts are charged for the body.
+	m.request = t.requests.add(t.origin, t.origin.share, m.id.Sequence, message, 0) // The parts are charged for the body.
 	m.request.receiveReply = done
 	if t.commits.broker == nil {
 		m.markSent()

@@ -18,6 +18,7 @@ type mergedGroup[Reply any] struct {
 	// These are for arrivals.
 	arrivalSets []wire.ArrivalSet
 	callerCount int
+	user        uint32
 }
 
 func (g *mergedGroup[Reply]) complete(reply *Reply, err error) {

@@ -22,11 +22,14 @@ type PinReleaser interface {
 // clientPins has, by version, when a client last renewed each pin that counts against its share. Its zero value is empty.
 type clientPins map[uint64]time.Duration
 
+func (p *clientPins) removeExpired(now time.Duration) {
+	maps.DeleteFunc(*p, func(_ uint64, renewedAt time.Duration) bool { return now-renewedAt >= wire.PinDuration })
+}
+
 // reservePin counts version against the share, until it is released or expires.
 func (p *clientPins) reservePin(version uint64, now time.Duration) error {
 	if _, isHeld := (*p)[version]; !isHeld && len(*p) >= maxClientPins {
-		maps.DeleteFunc(*p, func(_ uint64, renewedAt time.Duration) bool { return now-renewedAt >= wire.PinDuration })
-		if len(*p) >= maxClientPins {
+		if p.removeExpired(now); len(*p) >= maxClientPins {
 			return kv.Errorf(kv.CodeOverloaded, "this connection holds pins of %d versions: close snapshot handles and end listings", maxClientPins)
 		}
 	}

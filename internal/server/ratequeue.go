@@ -10,6 +10,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/budget"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/flow"
 )
@@ -165,7 +166,7 @@ func (t *rateTable) enqueueCommit(r *Request, message *wire.Commit, resume func(
 			queue.current = reservation{}
 		}
 	}
-	if userBytes := t.userBytes[key.user]; userBytes > 0 && !isWithinShare(userBytes, t.queueBytes, maxRateQueueBytes) {
+	if userBytes := t.userBytes[key.user]; userBytes > 0 && !budget.IsWithinShare(userBytes, t.queueBytes, maxRateQueueBytes) {
 		r.Fail(kv.Errorf(kv.CodeOverloaded, "the commits of user %d that wait for its rate limit at this broker already hold %d bytes", key.user, userBytes))
 		return
 	}

@@ -219,12 +219,12 @@ func (p *pointReader) admitRead(received *receivedRead, items []kv.Item, missing
 	for _, key := range message.Keys {
 		keyBytes += len(key)
 	}
-	if err := p.requests.memory.checkCapacity(c, wire.TypeRead, max(keyBytes, received.sharedBytes)); err != nil {
+	if err := p.requests.memory.checkCapacity(c.share, wire.TypeRead, max(keyBytes, received.sharedBytes)); err != nil {
 		c.send(received.id, wire.NewError(err))
 		return
 	}
 	read := p.freeReads.Take(p.allocateRead)
-	read.request, read.freshness, read.keys = Request{recycle: read.recycle}, message.Freshness, slices.Grow(read.keys[:0], len(message.Keys))
+	read.request, read.freshness, read.keys = Request{holder: c.share, recycle: read.recycle}, message.Freshness, slices.Grow(read.keys[:0], len(message.Keys))
 	r := &read.request
 	if received.sharedBytes > 0 {
 		read.keys, r.recycle = append(read.keys, message.Keys...), nil

@@ -21,6 +21,7 @@ const (
 type Request struct {
 	table       *requestTable
 	connection  *connection
+	holder      *share // is charged for the request
 	id          uint64
 	messageType wire.Type
 	deadline    time.Duration
@@ -107,6 +108,12 @@ func (r *Request) Fail(err error) {
 	r.reply(refusal)
 }
 
+// isRefusedForAnother reports whether err, which has ended a call that r shared, concerns only the share of the call's opener.
+func (r *Request) isRefusedForAnother(opener *share, err error) bool {
+	code := kv.CodeOf(err)
+	return (code == kv.CodeOverloaded || code == kv.CodeQuotaExceeded) && r.holder.user != opener.user
+}
+
 // proceed reports whether work on the request should go on. A non-nil err fails it.
 func (r *Request) proceed(err error) bool {
 	if err != nil {
@@ -169,8 +176,8 @@ func newRequestTable(loop event.Loop, head *Head, memory *memoryLedger, announce
 	return t
 }
 
-func (t *requestTable) add(c *connection, id uint64, message wire.Request, bodyBytes int) *Request {
-	r := new(Request)
+func (t *requestTable) add(c *connection, holder *share, id uint64, message wire.Request, bodyBytes int) *Request {
+	r := &Request{holder: holder}
 	if message.Type() == wire.TypeCommit {
 		t.insertCommit(r, c, id, message, bodyBytes)
 	} else {
@@ -185,7 +192,7 @@ func (t *requestTable) insertCommit(r *Request, c *connection, id uint64, messag
 	r.countCommitBody(1)
 }
 
-// insert admits r, whose message takes messageBytes.
+// insert admits r, which has its holder, and whose message takes messageBytes.
 func (t *requestTable) insert(r *Request, c *connection, id uint64, message wire.Request, messageBytes int) {
 	now := t.loop.TurnTime()
 	r.connection, r.id, r.messageType, r.deadline = c, id, message.Type(), now+max(message.GetTimeout(), time.Millisecond)

@@ -7,6 +7,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/usage"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/budget"
 	"holloway.example/rootcast/internal/platform/event"
 )
 
@@ -14,7 +15,7 @@ const (
 	// After a query's window, a server merges reports for at most mergeDelay, and then forwards each one for forwardDuration.
 	// So a silent child costs no other's report, at any depth, and neither value affects a result's correctness.
 	mergeDelay, forwardDuration = 200 * time.Millisecond, 2 * time.Second
-	// Any user can cause a query of awaited keys, so those get only maxWaitQueries of the maxUsageQueries.
+	// Any user can cause a query of awaited keys, so those get only maxWaitQueries of the maxUsageQueries, of which a restricted user gets its share.
 	maxUsageQueries, maxWaitQueries = 64, 48
 )
 
@@ -35,6 +36,8 @@ type usageQuery struct {
 	// pendingCount counts the children and the meter that have not finished.
 	pendingCount            int
 	isForwarding, hasWindow bool
+	// user is the restricted user who asks for awaited keys, or zero.
+	user uint32
 }
 
 func (q *usageQuery) startForwarding() {
@@ -42,14 +45,29 @@ func (q *usageQuery) startForwarding() {
 	q.timer.Reset(forwardDuration)
 }
 
+func (t *usageQueryTable) hasCapacity(message *wire.UsageQuery) bool {
+	if message.Window != 0 {
+		return len(t.queries) < maxUsageQueries
+	}
+	ownCount := 0
+	for _, other := range t.queries {
+		if other.user != 0 && other.user == message.User {
+			ownCount++
+		}
+	}
+	return budget.IsWithinShare(ownCount+1, len(t.queries), maxWaitQueries)
+}
+
 // startQuery passes one or more reports to send, which may retain them. servesClients is set for the server that has a broker's clients.
 func (t *usageQueryTable) startQuery(id uint64, message *wire.UsageQuery, servesClients bool, send func(*wire.UsageReport)) {
-	if isRepeated := t.queries[id] != nil; isRepeated || len(t.queries) >= maxUsageQueries || message.Window == 0 && len(t.queries) >= maxWaitQueries {
+	if isRepeated := t.queries[id] != nil; isRepeated || !t.hasCapacity(message) {
 		send(&wire.UsageReport{Report: usage.Report{HasGaps: !isRepeated}, IsFinal: true})
 		return
 	}
 	query := &usageQuery{merger: usage.NewMerger(message.Order), send: send, pendingCount: 1, hasWindow: message.Window != 0}
-	t.queries[id] = query
+	if t.queries[id] = query; !query.hasWindow {
+		query.user = message.User
+	}
 	query.timer = t.loop.NewTimer(func() {
 		if query.isForwarding {
 			delete(t.queries, id)

@@ -22,8 +22,7 @@ const (
 // watchTable serves Watch requests. All requests for one target share a feed, and a broker's feed has
 // one request to its parent, so a change is sent once on each link, and only where it is watched.
 //
-// A server keeps nothing for a watcher between two requests. Requests and feeds have a budget of
-// their own, so that idle watches cannot crowd out reads and commits.
+// A server keeps nothing for a watcher between two requests, except for a reservation in its holder's share.
 type watchTable struct {
 	loop    event.Loop
 	head    *Head
@@ -56,6 +55,8 @@ type watcher struct {
 	request *Request
 	message *wire.Watch
 	cost    int
+	// isWithdrawn is set if its sender will not repeat it.
+	isWithdrawn bool
 	// feed is set while the request waits for a change, at index of its watchers.
 	feed  *feed
 	index int
@@ -89,14 +90,16 @@ func (t *watchTable) serveWatch(r *Request, message *wire.Watch) {
 	if !r.proceed(message.Target.Validate()) || !r.proceed(kv.CheckLimit("start key size in bytes", len(message.Start), kv.MaxKeyBytes)) {
 		return
 	}
-	if limit := t.memory.limitBytes; !isWithinShare(c.watchBytes+r.cost, t.memory.watchBytes, limit) {
-		r.Fail(kv.Errorf(kv.CodeOverloaded, "watches take %d of %d bytes, %d of them from this connection", t.memory.watchBytes, limit, c.watchBytes))
+	cost, feedBytes := measureWatch(message.Target), 0
+	if message.Until == 0 && t.feeds[message.Target] == nil {
+		feedBytes = cost
+	}
+	if !r.proceed(t.memory.checkWatch(r, cost, feedBytes)) {
 		return
 	}
-	w := &watcher{request: r, message: message, cost: r.cost}
+	w := &watcher{request: r, message: message, cost: cost}
 	r.addCost(-w.cost)
-	t.memory.watchBytes += w.cost
-	c.watchBytes += w.cost
+	t.memory.reserveWatch(r.holder, cost, feedBytes)
 	if c.withdrawsWatches() {
 		t.memory.openWatchBytes += w.cost
 	}
@@ -110,16 +113,17 @@ func (t *watchTable) serveWatch(r *Request, message *wire.Watch) {
 // release is called when the request finishes.
 func (w *watcher) release() {
 	c, memory := w.request.connection, w.request.table.memory
-	memory.watchBytes -= w.cost
-	c.watchBytes -= w.cost
+	holder, hasEnded := w.request.holder, w.isWithdrawn || c.isClosed && !c.isBroker()
+	memory.releaseReserved(holder, &holder.watches, w.cost, hasEnded)
 	if c.withdrawsWatches() {
 		memory.openWatchBytes -= w.cost
 	}
 	if delete(c.watchers, w.request.id); len(c.watchers) == 0 {
 		c.watchers = nil // A map does not shrink.
 	}
-	if w.feed != nil {
-		w.feed.removeWatcher(w)
+	if f := w.feed; f != nil {
+		f.removeWatcher(w)
+		f.isAbandoned = hasEnded && len(f.watchers) == 0
 	}
 }
 
@@ -132,8 +136,9 @@ func (t *watchTable) dispatch(w *watcher) {
 	f := t.feeds[w.message.Target]
 	isNew := f == nil
 	if isNew {
-		f = t.openFeed(w.message, w.request.connection.share)
+		f = t.openFeed(w.message, w.request.holder)
 	}
+	f.isAbandoned = false
 	// A new feed has no changes.
 	if !t.queue.admitReply(w, f.measureChangesAfter(w.message.Since)) {
 		f.restartIdleTimer()
@@ -187,14 +192,18 @@ func (t *watchTable) openFeed(message *wire.Watch, opener *share) *feed {
 	})
 	t.feeds[f.target] = f
 	t.index.setFeed(f.target, f)
-	f.charge(1)
+	t.memory.takeReserved(&opener.feeds, f.getCost())
 	return f
 }
 
-func (f *feed) getCost() int { return requestOverheadBytes + len(f.target.Key) }
+// measureWatch returns the cost of a watch of target, and also that of its feed. It is the same for each request of the watch.
+func measureWatch(target kv.WatchTarget) int { return requestOverheadBytes + len(target.Key) }
 
-// charge adds the cost of a feed, times sign, to the totals.
-func (f *feed) charge(sign int) { f.memory.chargeFeed(f.opener, sign*f.getCost()) }
+func (f *feed) getCost() int { return measureWatch(f.target) }
+
+func (f *feed) releaseCost() {
+	f.memory.releaseReserved(f.opener, &f.opener.feeds, f.getCost(), f.isAbandoned)
+}
 
 // closeFeed leaves a feed charged while its request to the parent refers to it.
 func (t *watchTable) closeFeed(f *feed) {
@@ -205,20 +214,20 @@ func (t *watchTable) closeFeed(f *feed) {
 	if f.isPolling {
 		f.withdrawPoll()
 	} else {
-		f.charge(-1)
+		f.releaseCost()
 	}
 }
 
 // pollParent keeps one request open for a broker's feed, until the feed closes.
 func (t *watchTable) pollParent(f *feed) {
 	since := f.version
-	message := &wire.Watch{Timeout: feedPollTimeout, Target: f.target, Since: since}
+	message := &wire.Watch{Timeout: feedPollTimeout, Target: f.target, Since: since, User: f.opener.user}
 	f.isPolling = true
 	f.withdrawPoll = t.broker.PollChanges(message, func(reply *wire.WatchReply, err error) {
 		f.isPolling = false
 		switch {
 		case f.isClosed:
-			f.charge(-1)
+			f.releaseCost()
 			return
 		case err != nil:
 			t.failFeed(f, since, err)
@@ -254,7 +263,7 @@ func (t *watchTable) failFeed(f *feed, since uint64, err error) {
 	watchers := f.takeWatchers()
 	t.closeFeed(f)
 	for _, w := range watchers {
-		if kv.CodeOf(err) == kv.CodeSnapshotExpired && w.message.Since > since {
+		if kv.CodeOf(err) == kv.CodeSnapshotExpired && w.message.Since > since || w.request.isRefusedForAnother(f.opener, err) {
 			t.dispatch(w)
 		} else {
 			w.request.Fail(err)

@@ -43,7 +43,7 @@ func measureReadReply(reply *wire.ReadReply) int {
 // parent's link with every other client's, and too much output makes the transport close connections.
 //
 // A fetch counts until the parent answers, even if its request has finished. Queued reads are
-// ordered by the keys that their connection has queued before, so connections share the budget evenly.
+// ordered by the keys that their share has queued before, so holders divide the budget evenly.
 type WideReadQueue struct {
 	loop   event.Loop
 	memory *memoryLedger
@@ -79,9 +79,9 @@ type receiver struct {
 
 // userOutput is the state of a restricted user that reads its replies slowly, and so delays only its own wide reads.
 type userOutput struct {
-	// slowBytes is its receivers' output of more than maxSharedOutputAge, at the last measurement.
-	slowBytes int
-	// queue holds its reads while slowBytes exceeds the limit.
+	// totalBytes is its receivers' output at the last measurement, and sharedBytes the part of that which counts against other users.
+	totalBytes, sharedBytes int
+	// queue holds its reads while totalBytes exceeds its share.
 	queue    requestHeap
 	isListed bool // in WideReadQueue.blockedUsers
 }
@@ -136,6 +136,9 @@ func (q *WideReadQueue) handleReceipt(c *connection, id uint64) {
 // getLimit bounds the largest possible replies to fetchingCount keys, and also the output of receivers.
 func (q *WideReadQueue) getLimit() int { return q.memory.limitBytes / wideReadBudgetDivisor }
 
+// getUserLimit bounds the output of a restricted user. One reply can exceed it, and the excess delays only that user.
+func (q *WideReadQueue) getUserLimit() int { return q.getLimit() / 2 }
+
 // HasFetchSpace reports whether another wide read may start a fetch.
 func (q *WideReadQueue) HasFetchSpace() bool {
 	return q.fetchingCount*kv.MaxInlineBytes <= q.getLimit()
@@ -152,7 +155,7 @@ func (q *WideReadQueue) hasOutputSpaceFor(c *connection) bool {
 }
 
 func (q *WideReadQueue) isUserBlocked(c *connection) bool {
-	return c.account != nil && c.account.output.slowBytes > q.getLimit()
+	return c.account != nil && c.account.output.totalBytes > q.getUserLimit()
 }
 
 // hasSharedOutputSpace measures the receivers. It ignores stalled ones, which the transport closes if it needs their memory.
@@ -167,7 +170,7 @@ func (q *WideReadQueue) hasSharedOutputSpace() bool {
 	for index := range q.receivers {
 		r := &q.receivers[index]
 		if user := r.connection.account; user != nil {
-			user.output.slowBytes = 0
+			user.output.totalBytes, user.output.sharedBytes = 0, 0
 		}
 		if r.queuedBytes != r.connection.conn.QueuedBytes() {
 			r.queuedBytes, r.changedAt = r.connection.conn.QueuedBytes(), now
@@ -177,13 +180,17 @@ func (q *WideReadQueue) hasSharedOutputSpace() bool {
 		return r.connection.isClosed || r.queuedBytes <= maxNarrowReplyBytes || now-r.changedAt > receiverStallTimeout
 	})
 	for _, r := range q.receivers {
-		if user := r.connection.account; user != nil && now-r.sentAt > maxSharedOutputAge {
-			user.output.slowBytes += r.queuedBytes
-		} else {
-			totalBytes += r.queuedBytes
+		sharedBytes := r.queuedBytes
+		if user := r.connection.account; user != nil {
+			if sharedBytes = min(sharedBytes, q.getUserLimit()-user.output.sharedBytes); now-r.sentAt > maxSharedOutputAge {
+				sharedBytes = 0
+			}
+			user.output.totalBytes += r.queuedBytes
+			user.output.sharedBytes += sharedBytes
 		}
+		totalBytes += sharedBytes
 	}
-	q.isOutputFull = totalBytes > q.getLimit()
+	q.isOutputFull = totalBytes >= q.getLimit()
 	if q.isOutputFull {
 		q.pollTimer.Reset(outputPollInterval)
 	}

@@ -23,16 +23,16 @@ func TestSlowReaderDelaysOnlyItsOwnWideReads(t *testing.T) {
 	loop := world.NewProcess(event.Peer{}).NewLoop()
 	q := newWideReadQueue(loop, &connectionSet{memory: &memoryLedger{limitBytes: wideReadBudgetDivisor * limitBytes}}, false)
 	startTime := loop.Now()
-	slow := &connection{conn: &drainingConn{loop: loop, byteCount: limitBytes + excessBytes + int(startTime/time.Millisecond)}, account: &account{}}
+	slow := &connection{conn: &drainingConn{loop: loop, byteCount: q.getUserLimit() + excessBytes + int(startTime/time.Millisecond)}, account: &account{}, share: &share{}}
 	q.addReceiver(slow)
 	startRead := func(c *connection) *time.Duration {
 		r, answerTime := &Request{connection: c}, new(time.Duration)
 		q.admitWalk(r, MaxNarrowReadKeys+1, func() { *answerTime = loop.Now() - startTime })
 		return answerTime
 	}
-	ownTime, otherTime := startRead(slow), startRead(&connection{account: &account{}})
+	ownTime, otherTime := startRead(slow), startRead(&connection{account: &account{}, share: &share{}})
 	world.Run(time.Minute)
-	if *otherTime == 0 || *otherTime > time.Second || *ownTime < excessBytes*time.Millisecond {
-		t.Errorf("another user's read started after %v and the slow user's after %v, expected at most 1s and at least 5s", *otherTime, *ownTime)
+	if *otherTime == 0 || *otherTime >= maxSharedOutputAge || *ownTime < excessBytes*time.Millisecond {
+		t.Errorf("another user's read started after %v and the slow user's after %v, expected less than maxSharedOutputAge and at least 5s", *otherTime, *ownTime)
 	}
 }

@@ -27,6 +27,7 @@ func (c *connection) handleWithdraw(id uint64) {
 		return
 	}
 	if w := c.watchers[id]; w != nil {
+		w.isWithdrawn = true
 		w.request.expire()
 		return
 	}
@@ -47,10 +48,10 @@ func (c *connection) handleWithdraw(id uint64) {
 	}
 }
 
-// withdrawsWatches reports whether each unanswered Watch of the connection has a caller. A client of
-// release 0.8.0 abandons its requests, and a broker's feed polls for feedIdleTimeout after its last watcher.
+// withdrawsWatches reports whether each unanswered Watch of the connection has a caller, or had one within feedIdleTimeout, and counts
+// against that caller's share. A client of release 0.8.0 abandons its requests, and a broker of release 0.9.0 names no user.
 func (c *connection) withdrawsWatches() bool {
-	return !c.isBroker() && c.revision >= wire.RevisionCapacity
+	return c.revision >= wire.RevisionIntegrity || !c.isBroker() && c.revision >= wire.RevisionCapacity
 }
 
 // HandleBlockedInput implements event.BlockedInputHandler. The unread frames may withdraw any

@@ -9,6 +9,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/usage"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/budget"
 	"holloway.example/rootcast/internal/platform/event"
 )
 
@@ -33,6 +34,7 @@ type WaitLister struct {
 // waitListing is shared by the requests for one prefix.
 type waitListing struct {
 	prefix    string
+	user      uint32 // against whose share it counts, or zero for full access
 	callbacks []func(*wire.UsageReport, error)
 }
 
@@ -47,14 +49,24 @@ func (l *WaitLister) ListWaits(message *wire.ListWaits, done func(*wire.UsageRep
 		upstream.Call(parent, message, done)
 	case index >= 0:
 		l.queue[index].callbacks = append(l.queue[index].callbacks, done)
-	case len(l.queue) == maxQueuedPrefixes:
-		done(nil, kv.Errorf(kv.CodeOverloaded, "%d listings of awaited keys are queued", maxQueuedPrefixes))
+	case !budget.IsWithinShare(l.countListings(message.User)+1, len(l.queue), maxQueuedPrefixes):
+		done(nil, kv.Errorf(kv.CodeOverloaded, "%d of at most %d listings of awaited keys are queued, %d of them from user %d",
+			len(l.queue), maxQueuedPrefixes, l.countListings(message.User), message.User))
 	default:
-		l.queue = append(l.queue, &waitListing{message.Prefix, []func(*wire.UsageReport, error){done}})
+		l.queue = append(l.queue, &waitListing{message.Prefix, message.User, []func(*wire.UsageReport, error){done}})
 		if !l.isBusy {
 			l.startNextListing()
 		}
 	}
+}
+
+func (l *WaitLister) countListings(user uint32) (listingCount int) {
+	for _, listing := range l.queue {
+		if listing.user == user {
+			listingCount++
+		}
+	}
+	return listingCount
 }
 
 func (l *WaitLister) startNextListing() {
@@ -63,7 +75,7 @@ func (l *WaitLister) startNextListing() {
 	}
 	listing := l.queue[0]
 	l.queue = slices.Delete(l.queue, 0, 1)
-	CollectUsage(l.Loop, l.Upstream.ListMembers(), l.Random.Uint64()|1, usage.Query{Prefix: listing.prefix}, waitListingTimeout, func(result *UsageResult) {
+	CollectUsage(l.Loop, l.Upstream.ListMembers(), l.Random.Uint64()|1, usage.Query{Prefix: listing.prefix, User: listing.user}, waitListingTimeout, func(result *UsageResult) {
 		l.Loop.NewTimer(l.startNextListing).Reset(waitListingInterval)
 		for _, done := range listing.callbacks {
 			done(&result.UsageReport, nil)

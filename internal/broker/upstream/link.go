@@ -215,6 +215,9 @@ func (l *Link) StartCall(request wire.Request, handle ReplyHandler) error {
 	case len(l.calls) >= maxCallsPerLink || l.conn.QueuedBytes() > maxBacklogBytes:
 		return kv.Errorf(kv.CodeOverloaded, "the link to the parent has %d open requests and %d unsent bytes", len(l.calls), l.conn.QueuedBytes())
 	}
+	if l.revision < wire.RevisionIntegrity {
+		wire.OmitUser(request)
+	}
 	l.sendCall(request, handle)
 	if !isLongPoll(request.Type()) {
 		l.lastShortCallID = l.lastID

@@ -9,6 +9,7 @@ import (
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/budget"
 	"holloway.example/rootcast/internal/platform/transport"
 )
 
@@ -47,11 +48,10 @@ func (u *user) isStoreReplaced(ctx context.Context) bool {
 func (g *Gateway) reserveConnection(uid uint32) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	freeCount := maxConnectionCount - g.connectionCount
-	if freeCount == 0 {
+	if g.connectionCount == maxConnectionCount {
 		return kv.Errorf(kv.CodeOverloaded, "the gateway has its limit of %d connections", maxConnectionCount)
 	}
-	if count := g.connectionCounts[uid]; !transport.HasFullAccess(uid) && count >= freeCount {
+	if count := g.connectionCounts[uid]; !transport.HasFullAccess(uid) && !budget.IsWithinShare(count+1, g.connectionCount, maxConnectionCount) {
 		return kv.Errorf(kv.CodeOverloaded, "user %d has %d of the gateway's %d connections", uid, count, maxConnectionCount)
 	}
 	g.connectionCount++

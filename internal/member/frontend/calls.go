@@ -120,6 +120,7 @@ func (s *Frontend) Arrive(message *wire.ArrivalSets, done func(*wire.ArriveReply
 		done(reply, err)
 	}
 	tag := s.calls.addProposal(pendingProposal{deadline: now + message.Timeout, arrival: waiter})
+	wire.OmitUser(message)
 	s.calls.batch = statemachine.AppendArrivalSets(s.calls.batch, tag, message)
 }
 

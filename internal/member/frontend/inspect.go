@@ -4,6 +4,7 @@ import (
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/budget"
 	"holloway.example/rootcast/internal/platform/event"
 )
 
@@ -25,7 +26,7 @@ func (q *inspectionQueue) submit(user uint32, inspect func() error, done func(er
 			ownCount++
 		}
 	}
-	if ownCount >= maxQueuedInspections-len(q.users) {
+	if !budget.IsWithinShare(ownCount+1, len(q.users), maxQueuedInspections) {
 		done(kv.Errorf(kv.CodeOverloaded, "the member has %d inspections queued", len(q.users)))
 		return
 	}

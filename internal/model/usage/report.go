@@ -13,7 +13,7 @@ type Query struct {
 	Prefix string
 	Depth  uint8
 	Order  Metric
-	// User selects one Unix user, unless it is SeveralUsers.
+	// User selects one Unix user, unless it is SeveralUsers. For awaited keys it selects nothing, and is the restricted user who asks, or zero.
 	User uint32
 }
 

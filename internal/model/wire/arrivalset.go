@@ -72,6 +72,8 @@ type ArrivalSets struct {
 	Round       uint64
 	Size        uint32
 	ArrivalSets []ArrivalSet
+	// See UserRequest.
+	User uint32
 }
 
 // Type implements Message.
@@ -87,13 +89,16 @@ func (m *ArrivalSets) Code(c *Codec) {
 	c.Uint64(&m.Round)
 	Uint(c, &m.Size)
 	Slice(c, &m.ArrivalSets, kv.MaxBarrierSize, func(c *Codec, arrivalSet *ArrivalSet) { arrivalSet.Code(c) })
-	if !c.HasTrailer(m.HasLogTimes()) {
+	if c.isDecoding {
+		m.User = 0
+	}
+	if !c.HasTrailer(m.HasLogTimes() || m.User != 0) {
 		return
 	}
 	for index := range m.ArrivalSets {
 		c.Int64((*int64)(&m.ArrivalSets[index].LogTime))
 	}
-	if !m.HasLogTimes() {
+	if c.OptionalUint32(&m.User); !m.HasLogTimes() && m.User == 0 {
 		c.fail()
 	}
 }

@@ -117,6 +117,8 @@ type WaitKey struct {
 	Timeout   time.Duration
 	Freshness Freshness
 	Key       []byte
+	// See UserRequest.
+	User uint32
 }
 
 // Type implements Message.
@@ -127,6 +129,7 @@ func (m *WaitKey) Code(c *Codec) {
 	c.Duration(&m.Timeout)
 	m.Freshness.Code(c)
 	c.Bytes(&m.Key)
+	c.OptionalUint32(&m.User)
 }
 
 // List asks for one page of the keys that start with Prefix. Later pages use

@@ -71,6 +71,8 @@ func codeCounts(c *Codec, counts *usage.Counts) {
 type ListWaits struct {
 	Timeout time.Duration
 	Prefix  string
+	// See UserRequest.
+	User uint32
 }
 
 // Type implements Message.
@@ -83,6 +85,7 @@ func (m *ListWaits) GetTimeout() time.Duration { return m.Timeout }
 func (m *ListWaits) Code(c *Codec) {
 	c.Duration(&m.Timeout)
 	c.String(&m.Prefix)
+	c.OptionalUint32(&m.User)
 }
 
 // PeekFirstKey returns the first key, prefix or barrier name in the body of a client's request, without decoding the rest.

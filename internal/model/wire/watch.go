@@ -25,6 +25,8 @@ type Watch struct {
 	// Until and Start ask for a later page: they are the previous page's Version and Next.
 	Until uint64
 	Start []byte
+	// See UserRequest.
+	User uint32
 }
 
 // Type implements Message.
@@ -41,6 +43,7 @@ func (m *Watch) Code(c *Codec) {
 	c.Uint64(&m.Since)
 	c.Uint64(&m.Until)
 	c.Bytes(&m.Start)
+	c.OptionalUint32(&m.User)
 }
 
 // WatchReply is a page of the changes that lead from the target's state at Watch.Since to its

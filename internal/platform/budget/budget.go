@@ -47,6 +47,8 @@ type MemoryBudget struct {
 	broker Broker // nil on a member
 
 	requestBytes int
+	// priorRequestBytes is the part of requestBytes that was admitted before the gateway last changed.
+	priorRequestBytes int
 	// bufferBytes is within stepBytes of the loop's input and output.
 	bufferBytes int
 	// gatewayBytes and largeCommandBytes are the values of gateway at the last Rebalance.
@@ -76,11 +78,18 @@ func (a *MemoryBudget) SetLimits(limits Limits) { a.limits = limits }
 func (a *MemoryBudget) GetDemandBytes() int { return a.requestBytes + a.gatewayBytes }
 
 // GetRequestLimit returns Limits.RequestBytes, raised by up to maxExtraWatchBytes of watchBytes. With the gateway's memory it
-// is at most twice Limits.RequestBytes, but it is at least a fifth of that limit.
+// is at most twice Limits.RequestBytes, but a fifth of that limit remains besides the requests that preceded the gateway's growth.
 // The gateway's blocked commands raise that minimum, because they hold both its memory and a request each.
 func (a *MemoryBudget) GetRequestLimit(watchBytes int) int {
 	limit := a.limits.RequestBytes
-	return min(limit+min(watchBytes, maxExtraWatchBytes, limit), max(limit/5+int(a.gateway.blockedCommandBytes.Load()), 2*limit-a.gatewayBytes))
+	minLimit := limit/5 + int(a.gateway.blockedCommandBytes.Load()) + a.priorRequestBytes
+	return min(limit+min(watchBytes, maxExtraWatchBytes, limit), max(minLimit, 2*limit-a.gatewayBytes))
+}
+
+// recordPriorRequests precedes a change of gatewayBytes. It omits what only the minimum of the
+// request limit has admitted, because repeated changes would otherwise raise that minimum without end.
+func (a *MemoryBudget) recordPriorRequests(requestBytes int) {
+	a.priorRequestBytes = min(requestBytes, max(a.priorRequestBytes, 2*a.limits.RequestBytes-a.gatewayBytes))
 }
 
 // GetWatchLimit returns the bound of open watches and connections. It leaves an eighth of the highest request limit to the rest.
@@ -90,7 +99,7 @@ func (a *MemoryBudget) GetWatchLimit() int {
 
 // SetRequestBytes shrinks the caches before the requests grow to byteCount.
 func (a *MemoryBudget) SetRequestBytes(byteCount int) {
-	a.requestBytes = byteCount
+	a.requestBytes, a.priorRequestBytes = byteCount, min(a.priorRequestBytes, byteCount)
 	if a.broker != nil {
 		a.shrinkSpareEntries()
 		a.broker.ShrinkCaches(a.GetDemandBytes())

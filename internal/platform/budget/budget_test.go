@@ -42,7 +42,7 @@ func TestEveryPartShrinksForTheGatewayAndRecovers(t *testing.T) {
 	}{
 		{9, shares{20, 44, 24, 10, false}},
 		{30, shares{10, 38, 87, 31, true}},
-		{50, shares{4, 31, 147, 51, true}},
+		{50, shares{5, 31, 147, 51, true}},
 		{0, shares{20, 53, 0, 1, false}},
 	} {
 		a.AddGatewayBytes(test.gatewayMebibytes<<20 - a.GetGatewayBytes())
@@ -53,6 +53,26 @@ func TestEveryPartShrinksForTheGatewayAndRecovers(t *testing.T) {
 			t.Errorf("beside a gateway of %d MiB the shares are %+v, expected %+v", test.gatewayMebibytes, actual, test.expected)
 		}
 	}
+}
+
+func TestGatewayLeavesMemoryBesidesTheAdmittedRequests(t *testing.T) {
+	a, parts := newLeafMemoryBudget()
+	expectLimit := func(expectedMebibytes int) {
+		t.Helper()
+		if actual := a.GetRequestLimit(0) >> 20; actual != expectedMebibytes {
+			t.Fatalf("the request limit is %d MiB, expected %d", actual, expectedMebibytes)
+		}
+	}
+	parts.requestBytes = 10 << 20
+	// Requests that take the remaining memory do not raise the limit at the gateway's next change.
+	for _, addedBytes := range []int{38 << 20, 2 << 20, -2 << 20, 2 << 20} {
+		a.AddGatewayBytes(addedBytes)
+		a.Rebalance(0)
+		expectLimit(14)
+		parts.requestBytes = 14 << 20
+	}
+	a.SetRequestBytes(0)
+	expectLimit(4)
 }
 
 func TestBuffersShrinkBelowOneFrameOnlyUnderOverload(t *testing.T) {

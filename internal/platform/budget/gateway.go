@@ -65,8 +65,10 @@ func (a *MemoryBudget) Rebalance(allocationBytes int) (hasRun bool) {
 	}
 	needsCollection := false
 	a.loop.PostAndWait(func() {
+		requestBytes := a.broker.CountRequestBytes()
+		a.recordPriorRequests(requestBytes)
 		a.gatewayBytes, a.largeCommandBytes = a.GetGatewayBytes(), int(g.largeCommandBytes.Load())
-		a.SetRequestBytes(a.broker.CountRequestBytes())
+		a.SetRequestBytes(requestBytes)
 		g.rebalancedBytes.Store(int64(a.gatewayBytes))
 		g.requestBytes.Store(int64(a.requestBytes))
 		a.loop.ShrinkBuffers(0)

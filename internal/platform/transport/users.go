@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 
+	"holloway.example/rootcast/internal/platform/budget"
 	"holloway.example/rootcast/internal/platform/event"
 )
 
@@ -23,7 +24,7 @@ func (c *conn) admitPeer(peer event.Peer) error {
 	if peer.Role != event.RoleLocal || HasFullAccess(peer.UID) {
 		return nil
 	}
-	if count := l.restrictedConnCounts[peer.UID]; count >= freeCount {
+	if count := l.restrictedConnCounts[peer.UID]; !budget.IsWithinShare(count+1, len(l.conns), l.limits.connCount) {
 		return fmt.Errorf("user %d has %d connections, and only %d of %d are free", peer.UID, count, freeCount, l.limits.connCount)
 	}
 	if l.restrictedConnCounts == nil {

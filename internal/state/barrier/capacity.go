@@ -7,6 +7,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/budget"
 	"holloway.example/rootcast/internal/state/replicated"
 )
 
@@ -90,11 +91,11 @@ func (t *Table) hasCapacity(target Round, arrivalSets []wire.ArrivalSet) bool {
 		return (t.roundBytes+usage.byteCount+addedBytes)/totalRoundBytesFactor <= t.limits.OpenRoundBytes
 	}
 	if target.arrivedCount == 0 {
-		count, addedBytes := uint64(t.rounds.Len()), 4*(target.measureOpenBytes()-target.arrivalSets.byteCount)
+		heldCount, addedBytes := uint64(1), 4*(target.measureOpenBytes()-target.arrivalSets.byteCount)
 		if target.owner != 0 {
-			count += usage.count
+			heldCount += usage.count
 		}
-		hasSlot := target.hasArrivalSets() || count < t.limits.OpenRoundCount
+		hasSlot := target.hasArrivalSets() || budget.IsWithinShare(heldCount, uint64(t.rounds.Len()), t.limits.OpenRoundCount)
 		return hasSlot && usage.byteCount+addedBytes <= t.limits.OpenRoundBytes && hasShare(addedBytes)
 	}
 	return hasShare(0) || !target.hasArrivalSets() || !slices.ContainsFunc(arrivalSets, func(received wire.ArrivalSet) bool {

@@ -210,7 +210,7 @@ func (p Pinner) Pin(version uint64, now time.Duration) (tree.Tree, error) {
 }
 
 // PinForHolder is Pin until holder calls Unpin. user is a restricted user, or zero for full access.
-// A new pin beyond the user's share gets kv.ErrOverloaded.
+// A new pin beyond the user's share gets kv.ErrOverloaded for their number, and kv.ErrQuotaExceeded for the memory that they retain.
 func (p Pinner) PinForHolder(version uint64, holder PinHolder, user uint32, now time.Duration) (tree.Tree, error) {
 	end := now + wire.PinDuration
 	expiry := pinExpiry{requests: []pinRequest{{holder, end}}, requestedUntil: end}
@@ -260,7 +260,7 @@ func (p Pinner) pinUntil(version uint64, expiry pinExpiry, now time.Duration) (t
 func (h *History) pinComputed(version uint64, expiry pinExpiry, now time.Duration) (tree.Tree, error) {
 	pinIndex, isPinned := h.pins.searchVersion(version)
 	if expiry.owner != 0 && len(h.window) > 0 && (!isPinned || h.pins[pinIndex].requestedUntil <= now) {
-		if err := h.pins.checkShare(expiry.owner, now, h.computeLimits().PinCount); err != nil {
+		if err := h.pins.checkShare(expiry.owner, now, h.computeLimits(), &h.window[0]); err != nil {
 			return tree.Tree{}, err
 		}
 	}

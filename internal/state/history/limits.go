@@ -28,9 +28,9 @@ type Limits struct {
 	Window time.Duration
 	// WindowBytes bounds the memory that only the window retains. Past it, the oldest snapshots leave early.
 	WindowBytes uint64
-	// PinBytes bounds the estimated memory that only pins retain. Past it, the least recently renewed pins end early.
+	// PinBytes bounds the estimated memory that only pins retain. Past it, the pins of the user who retains most end early.
 	PinBytes uint64
-	// PinCount bounds the pinned versions in the same way, and so the work that they add to each update.
+	// PinCount bounds the pinned versions, and so the work that they add to each update. Past it, the least recently renewed pins end early.
 	PinCount int
 }
 

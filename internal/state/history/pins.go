@@ -16,8 +16,6 @@ import (
 const (
 	// sampleCount is how many of an update's keys estimate what the pins retain.
 	sampleCount = 4
-	// minShareDivisor sets the part of Limits.PinCount that a restricted user gets even if no pin is free.
-	minShareDivisor = 64
 	// evictedShareDivisor sets the part of the transient pins that is evicted at once, so that each eviction serves many new pins.
 	evictedShareDivisor = 16
 	// A transient pin that is renewed minReuseAge after its creation has a reader that continues, and is evicted later.
@@ -236,25 +234,6 @@ func (s *pinSet) insertPin(added pin) {
 	}
 }
 
-// checkShare returns an error unless user may request another version. It owns no more pins than remain free, so that it evicts none.
-func (s *pinSet) checkShare(user uint32, now time.Duration, maxCount int) error {
-	ownedCount, freeCount := 0, maxCount
-	for index := range *s {
-		p := &(*s)[index]
-		if p.requestedUntil > now {
-			freeCount--
-		}
-		if p.owner == user && p.ownedUntil > now {
-			ownedCount++
-		}
-	}
-	if ownedCount >= max(freeCount, maxCount/minShareDivisor, 1) {
-		return kv.Errorf(kv.CodeOverloaded, "user %d has pinned %d versions within %s, and %d of the member's %d pins are free",
-			user, ownedCount, wire.PinDuration, freeCount, maxCount)
-	}
-	return nil
-}
-
 // chargeUpdate raises divergedBytes by what update replaces of each pin. A node is charged to the pins from its birth on.
 // For paths, it samples the written keys. Large values and prefix deletions are too uneven to sample.
 func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
@@ -319,8 +298,7 @@ func (s *pinSet) removeExpired(now time.Duration) {
 	*s = slices.DeleteFunc(*s, func(p pin) bool { return max(p.getExpiry(), p.transientUntil) <= now })
 }
 
-// evictPins follows removeExpired. It removes the least recently requested or renewed ones until the set is within
-// its limits. So a pin that was adopted never displaces one of this member's readers. oldest is the first entry of the window.
+// evictPins follows removeExpired. It removes pins until the set is within its limits. oldest is the first entry of the window.
 func (s *pinSet) evictPins(now time.Duration, limits Limits, oldest *windowEntry) {
 	maxCount := limits.getTransientPinCount()
 	if excessCount := max(s.countTransient(now)-maxCount, len(*s)-limits.PinCount); excessCount > 0 {
@@ -330,11 +308,7 @@ func (s *pinSet) evictPins(now time.Duration, limits Limits, oldest *windowEntry
 		if s.evictTransientPins(now, 1+len(*s)/evictedShareDivisor, false) {
 			continue
 		}
-		victim := slices.MinFunc(*s, func(a, b pin) int {
-			return cmp.Or(cmp.Compare(max(a.requestedUntil, a.releasedUntil, now), max(b.requestedUntil, b.releasedUntil, now)),
-				cmp.Compare(a.getExpiry(), b.getExpiry()))
-		})
-		index, _ := s.searchVersion(victim.version)
+		index := s.selectVictim(now, limits, oldest)
 		*s = slices.Delete(*s, index, index+1)
 	}
 }
@@ -386,14 +360,20 @@ func (s *pinSet) evictTransientPins(now time.Duration, maxCount int, includesReu
 
 func (s *pinSet) estimateBytes(oldest *windowEntry) uint64 {
 	total := s.measureSegments()
+	s.visitRetainedBytes(oldest, func(_ *pin, byteCount uint64) { total += byteCount })
+	return total
+}
+
+// visitRetainedBytes passes each pin to visit, with what it retains besides its segments.
+func (s *pinSet) visitRetainedBytes(oldest *windowEntry, visit func(p *pin, byteCount uint64)) {
 	newerTotal := oldest.replacedTotal
 	for index := len(*s) - 1; index >= 0; index-- {
 		p := &(*s)[index]
-		total += p.writeBytes
+		byteCount := p.writeBytes
 		if p.replacedTotal < newerTotal {
-			total += min(newerTotal-p.replacedTotal, p.divergedBytes, p.tree.Size().Footprint)
+			byteCount += min(newerTotal-p.replacedTotal, p.divergedBytes, p.tree.Size().Footprint)
 			newerTotal = p.replacedTotal
 		}
+		visit(p, byteCount)
 	}
-	return total
 }

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/budget"
 	"holloway.example/rootcast/internal/state/replicated"
 	"holloway.example/rootcast/internal/state/txn"
 )
@@ -63,7 +64,7 @@ func (t *Table) checkLeaseCount(user uint32) error {
 	if count >= limit {
 		return kv.Errorf(kv.CodeQuotaExceeded, "the store has %d leases, and the limit is %d%s", count, limit, explanation)
 	}
-	if userCount := t.userCounts[user]; userCount >= limit-count {
+	if userCount := t.userCounts[user]; !budget.IsWithinShare(userCount+1, count, limit) {
 		return kv.Errorf(kv.CodeQuotaExceeded, "user %d has %d leases, and only %d of the store's %d are free", user, userCount, limit-count, limit)
 	}
 	return nil

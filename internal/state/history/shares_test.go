@@ -1,0 +1,57 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/state/statetest"
+)
+
+const heavyUser, lightUser, valueBytes = 1001, 1002, 100_000
+
+// startPinnedHistory returns a history whose pins may retain ten values, and in which lightUser has pinned version 1.
+func startPinnedHistory(t *testing.T) (history *History, overwriteValue func(key string, now time.Duration) uint64) {
+	d, history := newDriver(), New(Limits{WindowBytes: 1, PinBytes: 10 * valueBytes})
+	overwriteValue = func(key string, now time.Duration) uint64 {
+		history.Add(d.applyOperations(buildPut(key, strings.Repeat(fmt.Sprintf("%10d", d.version), valueBytes/10))), now)
+		history.Expire(now)
+		return d.version
+	}
+	history.Add(d.applyOperations(buildPut("light", "1")), 0)
+	_, err := history.PinForHolder(1, nil, lightUser, 0)
+	statetest.RequireEqual(t, "code of the light user's pin", kv.CodeOf(err), kv.CodeOK)
+	return history, overwriteValue
+}
+
+func TestUserWhosePinsRetainItsShareIsRefused(t *testing.T) {
+	history, overwriteValue := startPinnedHistory(t)
+	var pinCount int
+	for range 20 {
+		if _, err := history.PinForHolder(overwriteValue("heavy", time.Second), nil, heavyUser, time.Second); err == nil {
+			pinCount++
+		} else {
+			statetest.RequireEqual(t, "code of the refusal", kv.CodeOf(err), kv.CodeQuotaExceeded)
+		}
+	}
+	if listedCount := len(history.ListPins(time.Second)); pinCount > 6 || listedCount != pinCount+1 {
+		t.Errorf("the heavy user got %d pins and the member keeps %d, expected at most 6 and no eviction", pinCount, listedCount)
+	}
+	_, err := history.PinForHolder(overwriteValue("heavy", time.Second), nil, lightUser, time.Second)
+	statetest.RequireEqual(t, "code of the light user's second pin", kv.CodeOf(err), kv.CodeOK)
+}
+
+func TestPinsThatGrowAfterTheirAdmissionEvictOnlyTheirUsers(t *testing.T) {
+	history, overwriteValue := startPinnedHistory(t)
+	for index := range 20 {
+		overwriteValue(fmt.Sprint("heavy/", index), time.Second)
+	}
+	_, err := history.PinForHolder(overwriteValue("heavy/0", time.Second), nil, heavyUser, time.Second)
+	statetest.RequireEqual(t, "code of the heavy user's pin", kv.CodeOf(err), kv.CodeOK)
+	for index := range 20 {
+		overwriteValue(fmt.Sprint("heavy/", index), time.Second)
+	}
+	statetest.RequireEqual(t, "pins past PinBytes", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s false}]")
+}

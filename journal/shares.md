@@ -1,0 +1,60 @@
+# One rule for the users' shares
+
+In release 0.9.0 each table had a rule of its own, and above the leaf most requests named no user. Seven cases showed one restricted user failing another's calls without any fault. They had four causes:
+
+1. **Memory grew outside the admission.** Connections and retained changes counted against the limit, and against no share.
+2. **The limit fell below what was admitted,** when the Redis gateway grew.
+3. **A parent saw one holder for a whole subtree.** A child's connection had one share for all users below it.
+4. **Admitted work was admitted again.** Each request of a watch was new, and pins were evicted by age.
+
+## The rule
+
+`budget.IsWithinShare`: a holder may have no more than remains free. It needs no list of users and no timer, and a holder that has nothing is refused only when nothing is free.
+In a server, a holder is a restricted user, or else one connection. A request is charged to `Request.holder`, which is the user that a child broker names in a `wire.UserRequest`.
+
+| Option | Result |
+|---|---|
+| Equal shares among the active users | Rejected: a newcomer lowers the others' shares, so admitted work must end |
+| Separate pools for watches and requests, each halved | Rejected by arithmetic: 22,000 watches of one user would need a pool of 46 MiB on a leaf |
+| The user in every `Read` and `Commit` to a parent | Not built: these merge across users and are the hot path. They are short, and wait in the leaf's fair queue |
+| A flag from the client for a repeated watch | Rejected: older clients lack it, and it gives no memory back to a watch whose place was taken |
+| A reservation of the share's recent peak (kept) | Works for every client, and survives a change of parent at the leaf. Its first version let a new watch take the request's part of a watch that was between two requests: the table-driven test found that at a member |
+| Discounting the largest holder when the gateway lowers the limit | Rejected: several small holders block the others in the same way. The limit now stays above what was admitted before |
+
+The separate bounds on watches and on awaited keys in `watch.go` and `keywait.go` are deleted, and so are the different formulas for restricted users and full access.
+
+## The list
+
+"Table" means `TestUserWhoFillsAResourceDisturbsNoOther` in `harness/loadsim`. It runs real members and brokers with their real limits on the simulated network. One user fills a resource from up to 24 leaves.
+Another, on one of those leaves and on a 25th, must then get no error from one attempt each of a put, a read, a wide read, a listing, a pin, a watch, a key wait, a lease and its renewal, an inspection and a barrier.
+
+| Resource | Node | Divided by | Test |
+|---|---|---|---|
+| Memory of requests, connections, key waits and comparisons | All | The rule, by user. At a parent, key waits and comparisons by the named user | Table |
+| Watches and feeds | All | The rule, with a reservation | Table |
+| Barrier calls | All | The rule, by the named user; 16,384 names for each holder on a leaf | Table |
+| Reads that wait for a version | All | As requests. At a parent by child; the highest version is refused first, so a committed one passes | Table |
+| Wide reads: fetches and unwritten replies | All | Turns by share; half of the output | Table for fetches; unit test and scenario for output |
+| Listings of awaited keys, and their queries | All | The rule | Table for the relay's queue; none for the queries |
+| Inspections | Member | The rule | Table |
+| Send windows for commits and fetches | Broker | Fair queue, by user at the leaf | Table |
+| Socket slots; Redis connections | Leaf | The rule | Unit tests |
+| Redis memory | Leaf | Users take turns beyond the pool, and stalled connections are evicted. It leaves 4 MiB to new requests | Unit tests, scenario |
+| Rate queues | Broker | The rule | Unit test |
+| Partly received requests | All | Half for a restricted user | Unit tests |
+| Pins: number and bytes | Member | The rule; eviction from the largest user | Unit tests, scenario |
+| Replays of unpublished versions | Member | Fair queue, 8,192 for each user, now also for watches | Unit tests of exact reads |
+| Staged large commits | Leader | The rule | Unit tests |
+| Leases, keys with a lifetime, open rounds | State | The rule, by user or grant | Unit tests |
+| Backlog of costly commits | State | The rule for each class of cost. A refused commit has no queue | Unit tests |
+| Allowance for large moves | State | A user without a debt passes first | Unit tests |
+| Pages of listings, large replies to watches | All | Turns by connection, then by user | Unit tests |
+
+**Not divided by user:**
+
+- Deduplication records and barrier outcomes. Each has one horizon, which the log's order moves. A heavy user shortens everybody's window, which matters to a retry after a fault. A share needs a horizon for each user, and so new stored formats.
+- Reads, listings and fetches at a relay or member, which count against the child's connection, and the 8 MiB of unsent requests on a link.
+- The caches, the feeds' retained changes, the log of fingerprints, and transient pins of watches. Losing them costs a fetch or a comparison.
+- The buffers of a loop, at whose limit the slowest connection is closed.
+- Pins that a member has adopted from a peer, and the 8 fetches that it forwards to one.
+- Whatever passes a broker of release 0.9.0, which names no user.
