@@ -1,0 +1,7 @@
+# A leaf with the file of a second bootstrap keeps committing to the omitted members (open)
+
+- **Found by:** a model as tester, from a lead of release 0.10.0.
+- **Trigger.** Three other members are bootstrapped while the old ones run, against the runbook's advice. A leaf gets the new cluster file, and its relay does not.
+- **Symptom.** For that case, backup.md says that a broker leaves the omitted members within seconds once it has the new file. But 20 s after its reload, the leaf acknowledged a put in the old store. The put was lost when the relay got the file.
+- **Cause.** `Upstream.probeFileMember` probes no member of the newer file while the parent is a relay.
+- **Test:** the scenario of this name, which is expected to fail.
