@@ -72,7 +72,7 @@ func (f *forwarder) SubscribeUsers(users []uint32) { f.upstream.SubscribeUsers(u
 
 // Renew implements server.Backend.
 func (f *forwarder) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
-	upstream.Call(f.upstream.Parent(), message, done)
+	upstream.Call(f.upstream.GetRenewalLink(), message, done)
 }
 
 // Inspect implements server.Inspector.

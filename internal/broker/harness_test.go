@@ -36,10 +36,15 @@ type scriptedMember struct {
 	answersCommits bool
 	// isRolledBack makes ReadIndex ignore the versions that only other members of the store have.
 	isRolledBack bool
-	world        *testWorld
-	process      *simulated.Process
-	loop         *simulated.Loop
-	server       *server.Server
+	// readIndexError and renewalError, if set, refuse those requests. dropsRenewals answers none.
+	readIndexError, renewalError error
+	dropsRenewals                bool
+	// dropsFullSizePackets applies a packetFilter to each new connection.
+	dropsFullSizePackets bool
+	world                *testWorld
+	process              *simulated.Process
+	loop                 *simulated.Loop
+	server               *server.Server
 
 	// history holds the tree of each version, and oldestVersion the first that has not expired.
 	history       []tree.Tree
@@ -71,7 +76,12 @@ func (w *testWorld) startMember(name string, store kv.StoreID) *scriptedMember {
 	m.loop = m.process.NewLoop()
 	m.server = server.New(m.loop, m, server.Options{Logger: discardLogger})
 	m.server.SetStore(store, m.getSnapshot(0), 1)
-	m.loop.Listen(event.ServiceStore, m.server.Accept)
+	m.loop.Listen(event.ServiceStore, func(conn event.Conn, peer event.Peer) event.Handler {
+		if m.dropsFullSizePackets {
+			return &packetFilter{Handler: m.server.Accept(conn, peer)}
+		}
+		return m.server.Accept(conn, peer)
+	})
 	return m
 }
 
@@ -170,7 +180,10 @@ func (m *scriptedMember) Unpin(version uint64) {
 }
 
 func (m *scriptedMember) ReadIndex(_ *wire.ReadIndex, done func(*wire.ReadIndexReply, error)) {
-	m.confirmCount++
+	if m.confirmCount++; m.readIndexError != nil {
+		done(nil, m.readIndexError)
+		return
+	}
 	reply := &wire.ReadIndexReply{}
 	for _, member := range m.world.members {
 		if member == m || member.server.Store() == m.server.Store() && !m.isRolledBack {
@@ -328,7 +341,12 @@ func atLeast(version uint64) wire.Freshness { return wire.Freshness{Version: ver
 
 // Renew reports every lease with an odd ID as present.
 func (m *scriptedMember) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
-	m.renewCount++
+	if m.renewCount++; m.dropsRenewals {
+		return
+	} else if m.renewalError != nil {
+		done(nil, m.renewalError)
+		return
+	}
 	reply := &wire.RenewReply{Version: m.server.Version()}
 	for _, id := range message.Leases {
 		reply.TTLs = append(reply.TTLs, time.Duration(id%2*id)*time.Second)

@@ -14,6 +14,7 @@ import (
 type largeClusterFixture struct {
 	*testWorld
 	members []*scriptedMember
+	relays  []*broker.Broker
 	leaf    *broker.Broker
 	// leafDialCount counts the leaf's connections to members.
 	leafDialCount int
@@ -34,7 +35,7 @@ func newLargeClusterFixture(t *testing.T) *largeClusterFixture {
 		f.members = append(f.members, member)
 	}
 	for _, name := range fixtureRelayNames {
-		f.startBroker(name, broker.Config{Role: role.TopRelay}, fixtureMemberNames...)
+		f.relays = append(f.relays, f.startBroker(name, broker.Config{Role: role.TopRelay}, fixtureMemberNames...))
 	}
 	config := buildLeafConfig(fixtureRelayNames...)
 	config.MemberChildCount, config.SiblingCount = 110, 110

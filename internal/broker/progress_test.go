@@ -75,6 +75,7 @@ func TestBrokerLeavesParentThatReceivesNoRequests(t *testing.T) {
 		&wire.ReadIndex{Timeout: time.Minute},
 		&wire.Arrive{Timeout: time.Minute, Name: "barrier", Size: 2, Ranks: []uint32{0}},
 		makeCommit(1),
+		makeLargeCommit(3000, time.Minute),
 	} {
 		t.Run(fmt.Sprintf("%T", request), func(t *testing.T) {
 			w := newTestWorld(t)
@@ -87,19 +88,6 @@ func TestBrokerLeavesParentThatReceivesNoRequests(t *testing.T) {
 			w.expectParentState(leaf, "second", 2)
 		})
 	}
-}
-
-func TestParentGetsMoreTimeForAFrameThatNeedsInputBudget(t *testing.T) {
-	w := newTestWorld(t)
-	w.startMember("first", 1)
-	w.startMember("second", 1)
-	leaf := w.startBroker("leaf", broker.Config{}, "first", "second")
-	w.SetBlocked("leaf", "first", true)
-	w.connect("leaf").sendRead(atLeast(0), makePairs("key/", 500)...)
-	w.Run(10 * time.Second)
-	w.expectParentState(leaf, "first", 1)
-	w.Run(7 * time.Second)
-	w.expectParentState(leaf, "second", 2)
 }
 
 func TestCommitLeavesLeaderLinkThatReceivesNoRequests(t *testing.T) {

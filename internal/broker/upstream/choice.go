@@ -77,7 +77,7 @@ func (u *Upstream) updateLinks() {
 		u.probeFileMember(now)
 	case health == withoutQuorum && now < u.outage.resumeTime:
 		delay = min(u.outage.resumeTime-now, server.HeartbeatInterval)
-	case len(u.candidates) == maxCandidateCount, len(u.candidates) > 0 && (u.parent == nil || u.getPass() > 2):
+	case len(u.candidates) >= maxCandidateCount, len(u.candidates) > 0 && (u.parent == nil || u.getPass() > 2):
 		// Overlapping candidates would add to a storm of handshakes at start-up, or in a long outage.
 		delay = server.HeartbeatInterval
 	case len(u.candidates) > 0 && now < u.candidates[0].lastHeard+dialStagger:
@@ -274,6 +274,8 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		u.refuseStore(l, storeErr)
 	case !u.isBetterParent(l, welcome):
 		l.close(errReplaced)
+	case u.needsCheck(l):
+		u.checkCandidate(l)
 	case u.isUnordered(welcome) && l.confirmedStore != l.store:
 		u.confirmStore(l)
 	default:
@@ -363,6 +365,8 @@ func (u *Upstream) isBetterParent(candidate *Link, welcome *wire.Welcome) bool {
 	case store != 0 && candidate.store != store:
 		// Only a group that has a majority may replace the store.
 		return health <= lagging && (currentHealth > lagging || u.isSuccessor(welcome))
+	case u.replacesFailedPath(candidate):
+		return health <= lagging
 	case currentHealth == withoutQuorum && health == withoutQuorum:
 		return u.hasBetterVersion(candidate)
 	case currentHealth == withoutQuorum:
@@ -370,9 +374,6 @@ func (u *Upstream) isBetterParent(candidate *Link, welcome *wire.Welcome) bool {
 		return health < currentHealth && candidate.quorumAge < u.parent.quorumAge-MaxQuorumAge/2 && !u.waitsForRelay(candidate)
 	case candidate == u.faster:
 		return health <= currentHealth
-	case currentHealth <= lagging && welcome.Head.Root.Version < candidate.evidence.Head.Version:
-		// Its version is below this broker's, so it could answer no fetch.
-		return false
 	case currentHealth == lagging:
 		// The margin keeps a relay from alternating between followers that lag alike.
 		return candidate.quorumAge < laggingQuorumAge/2
@@ -399,7 +400,8 @@ func (u *Upstream) removeLink(l *Link, reason error) {
 	switch l {
 	case u.parent:
 		logger.Warn("disconnected from parent", "parent", l.GetParentName(), "error", reason)
-		u.parent, l.announcements = nil, nil
+		u.parent, l.announcements, u.paths.failure = nil, nil, nil
+		u.standbys.standbys[l.parentIndex].isSuspect = true
 		u.lossReason = classifyParentLoss(reason)
 		u.announcements.discard()
 		u.bulk.close(reason)
@@ -461,7 +463,7 @@ func (u *Upstream) countParentChange(candidate *Link) ParentChangeReason {
 		reason = reasonSilent
 	case health == lagging && u.parent.hasBulkDialFailed:
 		reason = reasonDisconnected
-	case health == withoutQuorum, health == lagging:
+	case health == withoutQuorum, health == lagging, u.replacesFailedPath(candidate):
 		reason = reasonNoQuorum
 	case candidate == u.faster:
 		reason = reasonSlow

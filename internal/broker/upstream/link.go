@@ -38,8 +38,8 @@ type QueryHandler func(messageType wire.Type, id uint64, body []byte, revision u
 
 type pendingCall struct {
 	// handle is nil for a probe of requestProgress.
-	handle               ReplyHandler
-	isCommit, isWideRead bool
+	handle                              ReplyHandler
+	isCommit, isWideRead, needsMajority bool
 }
 
 // linkObserver receives the events of links other than replies.
@@ -52,6 +52,8 @@ type linkObserver interface {
 	handleRoster(l *Link, roster *wire.Roster)
 	// handleLateCall is called when a call other than a long poll has caused a probe.
 	handleLateCall(l *Link)
+	// handlePathSymptom is called when a request that needs the majority has failed or is late, or with isStall, when requests do not arrive.
+	handlePathSymptom(l *Link, isStall bool)
 	// handleSlowFrame is called for each part of a frame that has been incomplete for suspectSilence. It must not close l.
 	handleSlowFrame(l *Link)
 	// removeLink precedes the failure of a closed link's calls. updateLinks follows it if the peer or the network closed the link.
@@ -132,6 +134,16 @@ type Link struct {
 	isProbe bool
 	// confirmedStore, unless zero, is a store whose majority answered a request through this peer just before the dial.
 	confirmedStore kv.StoreID
+	// isChecked is set if the peer passed checkPath just before the dial. replacedFailure, unless nil, caused that check.
+	isChecked       bool
+	replacedFailure *pathFailure
+	// minVersion is what the peer must have to replace a parent that works: this broker's version at the dial, or before that check.
+	minVersion uint64
+	// checkDeadline, unless zero, is when a standby link is closed if no checkPath has ended by then.
+	checkDeadline time.Duration
+	// renewalCallID, unless zero, is that of an open renewal, which was sent at renewalTime.
+	renewalCallID uint64
+	renewalTime   time.Duration
 }
 
 // linkKind says what a link carries.
@@ -163,6 +175,7 @@ func (d *dialer) dial(parentIndex int, kind linkKind) *Link {
 		l.conn.LimitWriteInterval(time.Duration(max(d.config.MemberChildCount, 1)) * leaderWriteInterval)
 	}
 	l.evidence, l.namesUsers = d.observer.collectEvidence(), kind != bulkLink && d.config.FilterGrants
+	l.minVersion = l.evidence.Head.Version
 	l.send(wire.Revision, &wire.Hello{
 		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: kind != bulkLink, NamesUsers: l.namesUsers,
 		IsStandby: kind == standbyLink, Since: l.evidence.Head, Filter: d.config.FilterAnnouncements,
@@ -230,7 +243,11 @@ func (l *Link) StartCall(request wire.Request, handle ReplyHandler) error {
 
 func (l *Link) sendCall(request wire.Request, handle ReplyHandler) {
 	l.lastID++
-	call := pendingCall{isCommit: request.Type() == wire.TypeCommit, handle: handle}
+	messageType := request.Type()
+	call := pendingCall{isCommit: messageType == wire.TypeCommit, needsMajority: needsMajority(messageType), handle: handle}
+	if messageType == wire.TypeRenew && l.renewalCallID == 0 {
+		l.renewalCallID, l.renewalTime = l.lastID, l.loop.TurnTime()
+	}
 	if read, isRead := request.(*wire.Read); isRead && len(read.Keys) > wire.MaxNarrowReadKeys {
 		call.isWideRead = true
 		l.wideReadCount++
@@ -332,6 +349,12 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 		if id == l.sampledCallID {
 			l.sampledCallID = 0
 		}
+		if id == l.renewalCallID {
+			l.renewalCallID = 0
+		}
+		if cause != nil && l.isPathSymptom(pending, cause) {
+			l.observer.handlePathSymptom(l, false)
+		}
 		pending.handle(messageType, body, cause)
 	}
 	return nil
@@ -373,6 +396,9 @@ func (l *Link) handleAnnounce(body []byte) error {
 		if _, isOpen := l.calls[l.lastShortCallID]; isOpen {
 			l.observer.handleLateCall(l)
 		}
+	}
+	if l.isDelayingRenewals() {
+		l.observer.handlePathSymptom(l, l.progress.isLate())
 	}
 	l.observer.handleAnnounce(l, &l.announce, hasLeaderChanged)
 	return nil

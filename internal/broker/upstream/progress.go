@@ -17,7 +17,8 @@ const (
 	minProbeInterval = 100 * time.Millisecond
 	// A probe's latency excludes the time that the unconfirmed bytes before it take at minUploadBytesPerSecond.
 	minUploadBytesPerSecond = 128 << 10
-	// inputBudgetTimeout replaces stalledProbeTimeout if those bytes include a frame for which a busy peer may wait for memory.
+	// inputBudgetTimeout replaces stalledProbeTimeout on a bulkLink, if those bytes include a frame for which a busy peer may wait
+	// for memory. The other links carry requests that cannot wait so long, whatever the cause.
 	inputBudgetTimeout = 15 * time.Second
 	// minProgressBytes of replies restart a wait, because the awaited reply may be queued behind them.
 	minProgressBytes = 64 << 10
@@ -113,6 +114,9 @@ func (p *requestProgress) measureProbeAge() time.Duration {
 
 func (p *requestProgress) getLatency() time.Duration { return max(p.latency, p.measureProbeAge()) }
 
+// isLate ignores probeAllowance, so it is a symptom and no verdict.
+func (p *requestProgress) isLate() bool { return p.isProbing && p.waitDuration >= linkProbeDelay }
+
 func (p *requestProgress) isStalled() bool {
 	if p.mayPeerAwaitMemory {
 		return p.measureProbeAge() >= inputBudgetTimeout
@@ -125,7 +129,7 @@ func (l *Link) sendProbe() {
 	p := &l.progress
 	unconfirmedBytes := p.sentBytes - p.confirmedBytes
 	p.probeAllowance = l.config.LinkDelay.Base + l.config.LinkDelay.Jitter + time.Duration(unconfirmedBytes)*(time.Second/minUploadBytesPerSecond)
-	p.mayPeerAwaitMemory = p.budgetedFrameEnd > p.confirmedBytes
+	p.mayPeerAwaitMemory = l.kind == bulkLink && p.budgetedFrameEnd > p.confirmedBytes
 	l.sendCall(&wire.Read{Timeout: SharedRequestTimeout}, nil)
 	p.isProbing, p.probeTime = true, l.loop.TurnTime()
 	p.startWait(l.lastID, p.probeTime)

@@ -51,6 +51,8 @@ type standby struct {
 	baseline flow.Baseline
 	// leaveTime is when this broker last left the node for its latency, or zero.
 	leaveTime time.Duration
+	// isSuspect is set from when this broker leaves the node, or the node fails Link.checkPath as an alternative, until it passes.
+	isSuspect bool
 }
 
 // standbySet compares the parent with its alternatives, which are the other relays or the other followers. It has a link
@@ -139,6 +141,15 @@ func (s *standbySet) checkSampledFetch(parent *Link) {
 	}
 }
 
+// openLink returns the link to the node with index. It is nil within dialTimeout of a dial that has failed.
+func (s *standbySet) openLink(index int) *Link {
+	candidate, now := &s.standbys[index], s.loop.Now()
+	if candidate.link == nil && now >= candidate.nextDialTime {
+		candidate.link, candidate.nextDialTime = s.dial(index, standbyLink), now+dialTimeout
+	}
+	return candidate.link
+}
+
 // startRound does nothing while a round is open.
 func (s *standbySet) startRound() {
 	parent := s.getParent()
@@ -159,13 +170,10 @@ func (s *standbySet) startRound() {
 		if !isCompared && (!s.probesLeader || !s.isLeader(index)) || candidate.hasLateLink {
 			continue
 		}
-		if candidate.link == nil && round.StartTime >= candidate.nextDialTime {
-			candidate.link, candidate.nextDialTime = s.dial(index, standbyLink), round.StartTime+dialTimeout
-		}
 		if isCompared {
 			candidate.score.StartRound()
 		}
-		l := candidate.link
+		l := s.openLink(index)
 		Call(l, s.buildProbe(isParent), func(_ *wire.ReadReply, err error) {
 			if l != nil && !isParent {
 				l.load.addLatency(s.loop.Now()-round.StartTime, err)
@@ -353,7 +361,7 @@ func (s *standbySet) closeUnusedLinks(now time.Duration) {
 	for _, candidate := range s.standbys {
 		if l := candidate.link; l != nil && now-l.lastUsed >= idleLinkTimeout {
 			l.close(errIdle)
-		} else if l != nil && l.hasStalledFetches(now) {
+		} else if l != nil && (l.hasStalledFetches(now) || l.checkDeadline != 0 && now >= l.checkDeadline) {
 			l.close(errSilent)
 		}
 	}

@@ -151,6 +151,7 @@ type Upstream struct {
 	// returnBackoff delays them after a move to a faster parent.
 	returnBackoff flow.Backoff
 	outage        outageSearch
+	paths         pathMonitor
 	// quorumTime is the branch's last known contact with a majority.
 	quorumTime time.Duration
 	// lastLeaderName is the last leader that a parent named, and formerLeaderName the one before.
@@ -169,6 +170,7 @@ func New(loop event.Loop, config Config, head *server.Head, background *event.Ba
 	u.isFileNewer = u.roster != nil && len(u.roster.Members) == 0
 	u.dialer = &dialer{loop: loop, config: config.applyRoster(u.roster), head: head, observer: u, answerQuery: callbacks.AnswerQuery}
 	u.timer = loop.NewTimer(u.updateLinks)
+	u.paths.timer = loop.NewTimer(u.advancePathChecks)
 	u.announcements.init(loop, callbacks.ApplyAnnouncement)
 	u.standbys = newStandbySet(u.dialer, u.Parent, u.dialFasterParent)
 	u.FetchHedger = newHedger(u.standbys, &u.Burst, &u.counters)

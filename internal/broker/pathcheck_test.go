@@ -1,0 +1,174 @@
+package broker_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+)
+
+var errNoMajority = kv.Errorf(kv.CodeUnavailable, "no contact with a majority")
+
+func makeRenewal() *wire.Renew { return &wire.Renew{Timeout: 2 * time.Second, Leases: []kv.LeaseID{1}} }
+
+// repeatRequest sends request twice a second, as a client that retries does.
+func (c *testClient) repeatRequest(request wire.Request) {
+	c.send(request)
+	c.world.Schedule(500*time.Millisecond, func() { c.repeatRequest(request) })
+}
+
+// pathFaults holds faults that a member's heartbeats do not show, each with a request that it fails.
+var pathFaults = map[string]struct {
+	start   func(*scriptedMember)
+	request wire.Request
+}{
+	"refused ReadIndex": {func(m *scriptedMember) { m.readIndexError = errNoMajority }, &wire.ReadIndex{Timeout: time.Second}},
+	"refused renewal":   {func(m *scriptedMember) { m.renewalError = errNoMajority }, makeRenewal()},
+	"lost renewal":      {func(m *scriptedMember) { m.dropsRenewals = true }, makeRenewal()},
+	"refused arrival": {func(m *scriptedMember) {
+		m.renewalError = errNoMajority
+		m.onArrival = func(_ *wire.ArrivalSets, done func(*wire.ArriveReply, error)) { done(nil, errNoMajority) }
+	}, &wire.Arrive{Timeout: time.Second, Name: "barrier", Size: 2, Ranks: []uint32{0}}},
+}
+
+func TestRelayLeavesMemberThatFailsRequestsUntilItRecovers(t *testing.T) {
+	for name, fault := range pathFaults {
+		t.Run(name, func(t *testing.T) {
+			f := newLargeClusterFixture(t)
+			fault.start(f.members[0])
+			f.connect("leaf").repeatRequest(fault.request)
+			f.Run(3 * time.Second)
+			f.expectParentState(f.relays[0], "b", 2)
+			f.Run(time.Minute)
+			f.expectParentState(f.relays[0], "b", 2)
+			f.expectParentState(f.leaf, "first", 1)
+			f.members[0].readIndexError, f.members[0].renewalError, f.members[0].dropsRenewals, f.members[0].onArrival = nil, nil, false, nil
+			f.Run(10 * time.Second)
+			f.expectParentState(f.relays[0], "a", 3)
+		})
+	}
+}
+
+func TestNoBrokerMovesWhileEveryMemberFailsRequests(t *testing.T) {
+	for name, fault := range pathFaults {
+		t.Run(name, func(t *testing.T) {
+			f := newLargeClusterFixture(t)
+			for _, member := range f.members {
+				fault.start(member)
+			}
+			f.connect("leaf").repeatRequest(fault.request)
+			f.Run(time.Minute)
+			// The relay's parent recovers last.
+			for index := range f.members {
+				member := f.members[len(f.members)-1-index]
+				member.readIndexError, member.renewalError, member.dropsRenewals, member.onArrival = nil, nil, false, nil
+				f.Run(100 * time.Millisecond)
+			}
+			f.Run(10 * time.Second)
+			f.expectParentState(f.relays[0], "a", 1)
+			f.expectParentState(f.leaf, "first", 1)
+			if f.leafDialCount > len(f.members) {
+				t.Errorf("the leaf dialed members %d times, expected at most once each", f.leafDialCount)
+			}
+		})
+	}
+}
+
+func TestRelayMovesToLeaderIfNoFollowerForwards(t *testing.T) {
+	f := newRelayFixture(t)
+	for _, follower := range f.followers {
+		follower.renewalError = errNoMajority
+	}
+	f.client.repeatRequest(makeRenewal())
+	f.Run(3 * time.Second)
+	f.expectParentState(f.relay, "leader", 2)
+	f.Run(time.Minute)
+	f.expectParentState(f.relay, "leader", 2)
+}
+
+func TestLeafWithWaitingClientFindsTheMajorityAfterAnOutage(t *testing.T) {
+	for offset := time.Duration(0); offset < 10*time.Second; offset += 700 * time.Millisecond {
+		f := newLargeClusterFixture(t)
+		setOutage := func(age time.Duration, err error) {
+			for _, member := range f.members {
+				member.quorumAge, member.renewalError = age, err
+			}
+		}
+		setOutage(time.Minute, errNoMajority)
+		f.connect("leaf").repeatRequest(makeRenewal())
+		f.Run(time.Minute + offset)
+		if f.leafDialCount > 9*len(f.members) {
+			t.Errorf("the leaf dialed members %d times in a minute, expected about 6 for each", f.leafDialCount)
+		}
+		f.cutOffRelays()
+		setOutage(0, nil)
+		f.expectMoveToMember(3 * time.Second)
+	}
+}
+
+// packetFilter stalls a connection at its first frame that needs a full-size packet.
+type packetFilter struct {
+	event.Handler
+	isStalled bool
+}
+
+func (p *packetFilter) HandleFrame(frame []byte) {
+	if p.isStalled = p.isStalled || len(frame) > 1400; !p.isStalled {
+		p.Handler.HandleFrame(frame)
+	}
+}
+
+func TestBrokerAvoidsParentThatDropsFullSizePackets(t *testing.T) {
+	wideRead := &wire.Read{Timeout: time.Minute}
+	for index := range 2000 {
+		wideRead.Keys = append(wideRead.Keys, fmt.Appendf(nil, "%01000d", index))
+	}
+	for name, request := range map[string]wire.Request{
+		"small commit": makeLargeCommit(3000, time.Minute), "large commit": makeLargeCommit(4<<20, time.Minute), "wide read": wideRead,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestWorld(t)
+			w.startMember("first", 1).dropsFullSizePackets = true
+			w.startMember("second", 1)
+			leaf := w.startBroker("leaf", broker.Config{}, "first", "second")
+			w.connect("leaf").send(request)
+			w.Run(4 * time.Second)
+			w.expectParentState(leaf, "second", 2)
+			w.Run(time.Minute)
+			w.expectParentState(leaf, "second", 2)
+		})
+	}
+}
+
+func TestRenewalBypassesStalledParentLink(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	member.dropsFullSizePackets = true
+	leaf := w.startBroker("leaf", broker.Config{}, "member")
+	member.dropsFullSizePackets = false
+	c := w.connect("leaf")
+	c.send(makeLargeCommit(3000, time.Minute))
+	w.Run(1600 * time.Millisecond)
+	if err := c.receive(c.send(makeRenewal()), &wire.RenewReply{}); err != nil {
+		t.Errorf("the renewal failed: %v", err)
+	}
+	w.expectParentState(leaf, "member", 1)
+}
+
+func TestBusyLeafReturnsToIdleRelay(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	leaf := w.startBroker("leaf", buildLeafConfig("relay"), "member")
+	w.startBroker("relay", broker.Config{Role: role.TopRelay}, "member")
+	c := w.connect("leaf")
+	for range 8000 {
+		c.sendRead(atLeast(member.write("key", "value")), "key")
+		w.Run(time.Millisecond)
+	}
+	w.expectParentState(leaf, "relay", 2)
+}

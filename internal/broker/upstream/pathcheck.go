@@ -1,0 +1,235 @@
+package upstream
+
+import (
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/server"
+)
+
+const (
+	// checkTimeout is that of a client's first attempt.
+	checkTimeout = 2 * time.Second
+	// The paddingFrameCount frames of one write fill a jumbo packet, and none needs the peer's input budget.
+	paddingFrameCount, paddingFrameBytes = 5, 1900
+)
+
+// padding is a wire.Withdraw with a body, which the peer ignores.
+type padding struct{}
+
+var paddingBody = make([]byte, paddingFrameBytes)
+
+// Type implements wire.Message.
+func (padding) Type() wire.Type { return wire.TypeWithdraw }
+
+// Code implements wire.Layout.
+func (padding) Code(c *wire.Codec) { c.Bytes(&paddingBody) }
+
+// checkPath reports whether the requests that need the majority get through l, a standby link that may be nil. It sends a ReadIndex,
+// and a renewal of no lease, which passes through the log like a commit or an arrival. With isPadded, full-size packets follow them.
+func (l *Link) checkPath(timeout time.Duration, isPadded bool, done func(hasPassed bool)) {
+	if l == nil {
+		done(false)
+		return
+	}
+	if l.checkDeadline == 0 {
+		l.checkDeadline = l.loop.Now() + timeout + dialTimeout + 2*(l.config.LinkDelay.Base+l.config.LinkDelay.Jitter)
+	}
+	openCount, hasPassed := 2, true
+	finishCall := func(err error) {
+		openCount, hasPassed = openCount-1, hasPassed && err == nil
+		switch {
+		case openCount > 0:
+		case hasPassed && isPadded:
+			l.lastID++
+			for range paddingFrameCount {
+				l.send(l.lastID, padding{})
+			}
+			// A refusal also shows that the padding has arrived.
+			Call(l, &wire.Read{Timeout: SharedRequestTimeout}, func(*wire.ReadReply, error) {
+				l.checkDeadline = 0
+				done(!l.isClosed)
+			})
+		default:
+			l.checkDeadline = 0
+			done(hasPassed)
+		}
+	}
+	Call(l, &wire.ReadIndex{Timeout: timeout}, func(_ *wire.ReadIndexReply, err error) { finishCall(err) })
+	Call(l, &wire.Renew{Timeout: timeout}, func(_ *wire.RenewReply, err error) { finishCall(err) })
+}
+
+// needsMajority reports whether a request of messageType fails on a path that checkPath fails on.
+func needsMajority(messageType wire.Type) bool {
+	return messageType == wire.TypeRenew || messageType == wire.TypeReadIndex || messageType == wire.TypeArrivalSets || messageType == wire.TypeCommit
+}
+
+// isPathSymptom takes the peer's refusal of call. Admission control refuses commits on a path that works.
+func (l *Link) isPathSymptom(call pendingCall, refusal error) bool {
+	return l.quorumAge > MaxQuorumAge || call.needsMajority && (!call.isCommit || kv.CodeOf(refusal) != kv.CodeOverloaded)
+}
+
+// isDelayingRenewals reports whether a renewal is late on l, or would wait behind requests that the peer has not read.
+func (l *Link) isDelayingRenewals() bool {
+	return l.progress.isLate() || l.renewalCallID != 0 && l.loop.TurnTime()-l.renewalTime >= linkProbeDelay
+}
+
+// pathMonitor replaces a parent that sends heartbeats, while the requests that need the majority do not get through it.
+//
+// A failed or late request starts checks of the parent, and the first that passes ends them. After a grace period, the other
+// parents are checked in turn. The broker moves once one of them has passed for another grace period, and the parent has not.
+// So an election, an outage or an overload of the store moves nobody. See journal/path-checks.md.
+type pathMonitor struct {
+	// timer is set while failure is not nil.
+	timer   event.Timer
+	failure *pathFailure
+	// passTime is when the parent last ended a failure.
+	passTime time.Duration
+	// isCandidateCheckOpen belongs to checkCandidate.
+	isCandidateCheckOpen bool
+}
+
+// pathFailure lasts from a symptom until the parent passes a check or is replaced, or the symptoms cease.
+type pathFailure struct {
+	startTime, symptomTime time.Duration
+	// hasStall is set if requests did not arrive at the parent, whose checks are then padded.
+	hasStall bool
+	// checkCount counts the turns of the other parents.
+	checkCount int
+	// alternative, unless it is nil, has passed its checks, and is dialed if it passes one that starts after moveTime.
+	alternative *Link
+	moveTime    time.Duration
+}
+
+// handlePathSymptom does not send, because l may be delivering a reply.
+func (u *Upstream) handlePathSymptom(l *Link, isStall bool) {
+	m, now := &u.paths, u.loop.TurnTime()
+	if l != u.parent && l != u.bulk && l != u.upload || m.failure == nil && now < m.passTime+linkProbeDelay {
+		return
+	}
+	if m.failure == nil {
+		m.failure = &pathFailure{startTime: now}
+		m.timer.Reset(u.addJitter(server.HeartbeatInterval / 2))
+	}
+	m.failure.symptomTime, m.failure.hasStall = now, m.failure.hasStall || isStall
+}
+
+// getGracePeriod lets a relay replace its member before its leaves replace the relay. The parent must exist.
+func (u *Upstream) getGracePeriod() time.Duration {
+	if u.parent.IsToRelay() {
+		return MaxQuorumAge
+	}
+	return MaxQuorumAge / 2
+}
+
+// advancePathChecks runs once in each server.HeartbeatInterval of a pathFailure.
+func (u *Upstream) advancePathChecks() {
+	m, now := &u.paths, u.loop.Now()
+	failure := m.failure
+	if failure == nil || now-failure.symptomTime >= heartbeatTimeout {
+		m.failure = nil
+		return
+	}
+	m.timer.Reset(server.HeartbeatInterval)
+	u.standbys.openLink(u.parent.parentIndex).checkPath(checkTimeout, failure.hasStall, func(hasPassed bool) {
+		if hasPassed && m.failure == failure {
+			m.failure, m.passTime = nil, u.loop.Now()
+		}
+	})
+	if failure.alternative != nil && failure.alternative.isClosed {
+		failure.alternative = nil
+	}
+	if failure.alternative != nil {
+		u.checkAlternative(failure, failure.alternative.parentIndex)
+	} else if indexes := u.listAlternatives(); len(indexes) > 0 && now-failure.startTime >= u.getGracePeriod() {
+		u.checkAlternative(failure, indexes[failure.checkCount%len(indexes)])
+		failure.checkCount++
+	}
+}
+
+// listAlternatives returns the indexes of the other parents, in order of preference.
+func (u *Upstream) listAlternatives() []int {
+	indexes := slices.DeleteFunc(u.listDialOrder(), func(index int) bool { return index == u.parent.parentIndex || u.config.isFormerMember(index) })
+	slices.SortFunc(indexes, func(a, b int) int { return u.getRank(a) - u.getRank(b) })
+	return indexes
+}
+
+// checkAlternative dials the parent with index once that has passed every check of a grace period. A single pass proves little: an
+// overloaded store has moments in which every path works.
+func (u *Upstream) checkAlternative(failure *pathFailure, index int) {
+	l, state, startTime := u.standbys.openLink(index), &u.standbys.standbys[index], u.loop.Now()
+	state.isSuspect = true
+	l.checkPath(checkTimeout, l != failure.alternative, func(hasPassed bool) {
+		state.isSuspect = !hasPassed
+		switch {
+		case u.paths.failure != failure:
+		case hasPassed && failure.alternative == nil:
+			failure.alternative, failure.moveTime = l, u.loop.Now()+u.getGracePeriod()
+		case l != failure.alternative:
+		case !hasPassed:
+			failure.alternative = nil
+		case startTime >= failure.moveTime:
+			failure.alternative = nil
+			u.dialCheckedParent(index).replacedFailure = failure
+		}
+	})
+}
+
+func (u *Upstream) dialCheckedParent(index int) *Link {
+	l := u.dial(index, parentLink)
+	l.isChecked, u.candidates = true, append(u.candidates, l)
+	return l
+}
+
+// replacesFailedPath reports whether candidate was dialed for a pathFailure that still lasts.
+func (u *Upstream) replacesFailedPath(candidate *Link) bool {
+	return candidate.replacedFailure != nil && candidate.replacedFailure == u.paths.failure
+}
+
+// needsCheck reports whether candidate must pass a check to replace a parent that works. A suspect must, because its heartbeats
+// need not show its fault. So must a peer that is behind this broker, since only a check tells an idle relay from a lagging one.
+func (u *Upstream) needsCheck(candidate *Link) bool {
+	isBehind := candidate != u.faster && candidate.version < candidate.minVersion
+	return candidate.replacedFailure == nil && candidate.store == u.head.Store && u.parent.getHealth() <= lagging &&
+		(isBehind || u.standbys.standbys[candidate.parentIndex].isSuspect)
+}
+
+// checkCandidate closes candidate, which discards its announcements, and dials its peer again if that passes a check without delay.
+func (u *Upstream) checkCandidate(candidate *Link) {
+	index, isFaster := candidate.parentIndex, candidate == u.faster
+	candidate.close(errReplaced)
+	if u.paths.isCandidateCheckOpen || candidate.isChecked {
+		return
+	}
+	u.paths.isCandidateCheckOpen = true
+	hadLink := u.standbys.standbys[index].link != nil
+	l := u.standbys.openLink(index)
+	l.checkPath(lateLinkLatency+2*u.findLowestBaseline(), true, func(hasPassed bool) {
+		u.paths.isCandidateCheckOpen = false
+		if hasPassed {
+			u.standbys.standbys[index].isSuspect = false
+			checked := u.dialCheckedParent(index)
+			if checked.minVersion = candidate.minVersion; isFaster {
+				u.faster = checked
+			}
+		}
+		// A standby link without rounds would have an outdated score.
+		if !hadLink && l != nil && !l.isClosed && len(l.calls) == 0 {
+			l.close(errIdle)
+			u.standbys.standbys[index].nextDialTime = 0
+		}
+	})
+}
+
+// GetRenewalLink returns a link to the parent on which no other request delays a renewal, or nil without a parent.
+func (u *Upstream) GetRenewalLink() *Link {
+	if u.parent != nil && u.parent.isDelayingRenewals() {
+		if l := u.standbys.openLink(u.parent.parentIndex); l != nil && l.isWelcomed {
+			return l
+		}
+	}
+	return u.parent
+}
