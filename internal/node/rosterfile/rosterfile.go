@@ -22,6 +22,8 @@ const (
 	// Extension ends the name of each file.
 	Extension = ".roster.json"
 	format    = 1
+	// maxKnownMemberCount bounds contents.KnownMembers.
+	maxKnownMemberCount = 256
 )
 
 // Roster is what a File holds.
@@ -33,7 +35,7 @@ type File struct {
 	// Scope identifies the cluster file. A roster that was saved with another Scope is ignored.
 	Scope string
 	// ClusterGeneration and ClusterMembers are from the cluster file. A change of either since the save is a decision, and ends
-	// wire.Roster.GetMinGeneration. Other members also take precedence over the saved ones.
+	// wire.Roster.GetMinGeneration. Other members also take precedence over the saved ones, unless the store has moved on from them.
 	ClusterGeneration uint64
 	ClusterMembers    []string
 }
@@ -43,7 +45,16 @@ type contents struct {
 	Scope             string   `json:"scope"`
 	ClusterGeneration uint64   `json:"cluster_generation,omitempty"`
 	ClusterMembers    []string `json:"cluster_members,omitempty"`
+	// KnownMembers holds the names that the saved rosters of this store have had, the most recent first.
+	KnownMembers []string `json:"known_members,omitempty"`
 	wire.Roster
+}
+
+// supersedes reports whether a cluster file with names is older than the roster: it adds no machine, and lists one that the store has removed.
+func (c *contents) supersedes(names []string) bool {
+	currentNames := wire.ListNames(c.Members)
+	return !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(c.KnownMembers, name) }) &&
+		slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(currentNames, name) })
 }
 
 // checksumKey starts the last field of a file. Release 0.9.0 wrote none.
@@ -56,6 +67,14 @@ func appendChecksum(fields []byte) []byte {
 
 // Load returns nil if no roster was saved with f.Scope.
 func (f File) Load() (*wire.Roster, error) {
+	saved, err := f.readContents()
+	if saved == nil {
+		return nil, err
+	}
+	return &saved.Roster, nil
+}
+
+func (f File) readContents() (*contents, error) {
 	// The directory may be /tmp, where another user could plant denials.
 	var info unix.Stat_t
 	if err := unix.Lstat(f.Path, &info); errors.Is(err, fs.ErrNotExist) {
@@ -81,16 +100,26 @@ func (f File) Load() (*wire.Roster, error) {
 	} else if !bytes.Equal(appendChecksum(fields), data) {
 		return nil, fmt.Errorf("roster file %q does not match its checksum", f.Path)
 	} else if !slices.Equal(saved.ClusterMembers, slices.Sorted(slices.Values(f.ClusterMembers))) {
-		saved.Members, saved.IsBootstrapped = nil, false
+		if saved.IsBootstrapped = false; !saved.supersedes(f.ClusterMembers) {
+			saved.Members = nil
+		}
 	}
 	saved.Denials, _ = wire.Denials{}.Merge(saved.Denials)
 	saved.IsBootstrapped = saved.IsBootstrapped && saved.ClusterGeneration == f.ClusterGeneration
-	return &saved.Roster, nil
+	return &saved, nil
 }
 
 // Save replaces the file atomically and durably.
 func (f File) Save(roster *wire.Roster) error {
-	data, err := json.Marshal(contents{format, f.Scope, f.ClusterGeneration, slices.Sorted(slices.Values(f.ClusterMembers)), *roster})
+	knownNames := wire.ListNames(roster.Members)
+	if previous, _ := f.readContents(); previous != nil && previous.Store == roster.Store { // An unusable file is replaced.
+		for _, name := range previous.KnownMembers {
+			if len(knownNames) < maxKnownMemberCount && !slices.Contains(knownNames, name) {
+				knownNames = append(knownNames, name)
+			}
+		}
+	}
+	data, err := json.Marshal(contents{format, f.Scope, f.ClusterGeneration, slices.Sorted(slices.Values(f.ClusterMembers)), knownNames, *roster})
 	if err != nil {
 		return err
 	}

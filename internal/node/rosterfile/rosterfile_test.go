@@ -50,3 +50,18 @@ func TestNoFlippedBitBecomesEvidence(t *testing.T) {
 		data[bit/8] ^= 1 << (bit % 8)
 	}
 }
+
+func TestOnlyAClusterFileWithNewsReplacesSavedMembers(t *testing.T) {
+	file := File{Path: filepath.Join(t.TempDir(), "b1"+Extension), ClusterMembers: []string{"kv1", "kv2"}}
+	for _, names := range [][2]string{{"kv1", "kv2"}, {"kv2", "kv3"}, {"kv3", "kv4"}, {"kv4", "kv5"}} {
+		if err := file.Save(&Roster{Store: 1, Members: []wire.RosterMember{{Name: names[0]}, {Name: names[1]}}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for names, expectedCount := range map[[2]string]int{{"kv2", "kv3"}: 2, {"kv3", "kv4"}: 2, {"kv3", "kv6"}: 0, {"kv4", "kv5"}: 0} {
+		file.ClusterMembers = names[:]
+		if loaded, err := file.Load(); err != nil || len(loaded.Members) != expectedCount {
+			t.Errorf("with the cluster members %v, Load returned %+v, %v; expected %d members", names, loaded, err, expectedCount)
+		}
+	}
+}
