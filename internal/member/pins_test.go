@@ -36,6 +36,7 @@ func TestPinOutlivesItsMemberAndEndsWithItsRenewals(t *testing.T) {
 	first.renewPin(version, 2*wire.PinDuration)
 	first.cutPower()
 	c.world.Run(wire.PinDuration / 2)
+	first.start() // Its pings show that it has lost its readers.
 	for _, m := range others {
 		m.renewPin(version, 2*wire.PinDuration)
 	}
@@ -44,6 +45,24 @@ func TestPinOutlivesItsMemberAndEndsWithItsRenewals(t *testing.T) {
 		if _, isRetained := m.replica.History().Lookup(version); isRetained {
 			t.Errorf("%s retains version %d for %s after the last renewal, expected its expiry", m.name, version, wire.PinDuration)
 		}
+	}
+}
+
+func TestPinOfACutOffMemberLastsForABoundedTime(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	holder, version := c.listOthers(leader)[0], leader.put("key", []byte("old"))
+	leader.put("key", []byte("new"))
+	c.world.Run(time.Second)
+	holder.renewPin(version, time.Second)
+	c.setIsolated(holder, true)
+	holder.renewPin(version, pinshare.MaxSilentPinDuration)
+	if _, isRetained := leader.replica.History().Lookup(version); !isRetained {
+		t.Errorf("the leader has dropped version %d, which a cut-off member renews", version)
+	}
+	c.world.Run(wire.PinDuration)
+	if _, isRetained := leader.replica.History().Lookup(version); isRetained {
+		t.Errorf("the leader retains version %d, expected its expiry after %s of silence", version, pinshare.MaxSilentPinDuration)
 	}
 }
 

@@ -29,6 +29,9 @@ const (
 	silenceTicks, reportTicks = 20, 10
 )
 
+// MaxSilentPinDuration is how long the pins of a silent peer are renewed for it. It may be cut off, and still have their readers.
+const MaxSilentPinDuration = 10 * time.Minute
+
 // Reply is the root of a peer's snapshot, and the requested nodes.
 type Reply struct {
 	Pin   wire.PinReply
@@ -55,6 +58,8 @@ type Sharer struct {
 type peerPins struct {
 	reported   []history.PinStatus
 	reportTime time.Duration
+	// renewalTimer, which may be nil, runs renewSilentPins once the reports cease.
+	renewalTimer event.Timer
 	// pingTime is that of the last ping on ChannelControl, or zero. reportDeadline follows the first ping, and each that ended a silence.
 	pingTime, reportDeadline time.Duration
 	// isAdopting is set while the background worker pins the versions of a report. Reports meanwhile are only recorded.
@@ -164,10 +169,33 @@ func (s *Sharer) reportPins(inbound *peernet.Inbound) {
 func (s *Sharer) handleReport(inbound *peernet.Inbound, report *pinReport) {
 	state, now := s.peers.Get(inbound.Peer), s.Loop.Now()
 	state.reported, state.reportTime = report.listPins(), now
+	if state.renewalTimer == nil {
+		state.renewalTimer = s.Loop.NewTimer(func() { s.renewSilentPins(inbound.Peer, state) })
+	}
+	state.renewalTimer.Reset(2 * silenceTicks * s.Config.TickInterval)
 	// Renewals do not wait for the worker, which a slow disk can stall.
 	if missing := s.History.ExtendPins(state.reported, now); len(missing) > 0 && !state.isAdopting {
 		state.isAdopting = true
 		s.BackgroundWorker.Do(func() { s.History.AdoptPins(missing, now) }, func() { state.isAdopting = false })
+	}
+}
+
+// renewSilentPins renews the pins that the readers of peer held at its last ping, until it pings again or is removed.
+// They are adopted pins, so they are evicted before those of this member's readers.
+func (s *Sharer) renewSilentPins(peer *peernet.Peer, state *peerPins) {
+	silence, interval := s.measureSilence(state), silenceTicks*s.Config.TickInterval
+	if silence <= interval || silence >= MaxSilentPinDuration || !slices.Contains(s.Network.Peers, peer) {
+		return
+	}
+	var held []history.PinStatus
+	for _, pin := range state.reported {
+		if !pin.IsReleased && pin.RequestedFor > 0 {
+			held = append(held, history.PinStatus{Version: pin.Version, RequestedFor: wire.PinDuration})
+		}
+	}
+	if len(held) > 0 {
+		s.History.ExtendPins(held, s.Loop.Now())
+		state.renewalTimer.Reset(interval)
 	}
 }
 
