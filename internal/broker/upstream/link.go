@@ -327,36 +327,42 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 	case messageType == wire.TypeAnnounce && l.isWelcomed:
 		return l.handleAnnounce(body)
 	default:
-		pending, isKnown := l.calls[id]
-		if !isKnown {
-			return fmt.Errorf("frame of type %d answers unknown request %d", messageType, id)
-		}
-		delete(l.calls, id)
-		l.progress.recordReply(id, l.lastID, len(body), l.lastHeard)
-		if pending.isWideRead {
-			l.wideReadCount--
-		}
-		if pending.isWideRead && cause == nil && l.revision >= wire.RevisionCapacity {
-			l.send(id, &wire.Receipt{})
-		}
-		if pending.handle == nil {
-			return nil
-		}
-		l.lastUsed = l.lastHeard
-		if cause == nil && l.announcements != nil {
-			l.announcements.release()
-		}
-		if id == l.sampledCallID {
-			l.sampledCallID = 0
-		}
-		if id == l.renewalCallID {
-			l.renewalCallID = 0
-		}
-		if cause != nil && l.isPathSymptom(pending, cause) {
-			l.observer.handlePathSymptom(l, false)
-		}
-		pending.handle(messageType, body, cause)
+		return l.finishCall(messageType, id, body, cause)
 	}
+	return nil
+}
+
+// finishCall delivers a reply. cause is nil unless that is an error.
+func (l *Link) finishCall(messageType wire.Type, id uint64, body []byte, cause error) error {
+	pending, isKnown := l.calls[id]
+	if !isKnown {
+		return fmt.Errorf("frame of type %d answers unknown request %d", messageType, id)
+	}
+	delete(l.calls, id)
+	l.progress.recordReply(id, l.lastID, len(body), l.lastHeard)
+	if pending.isWideRead {
+		l.wideReadCount--
+	}
+	if pending.isWideRead && cause == nil && l.revision >= wire.RevisionCapacity {
+		l.send(id, &wire.Receipt{})
+	}
+	if pending.handle == nil {
+		return nil
+	}
+	l.lastUsed = l.lastHeard
+	if cause == nil && l.announcements != nil {
+		l.announcements.release()
+	}
+	if id == l.sampledCallID {
+		l.sampledCallID = 0
+	}
+	if id == l.renewalCallID {
+		l.renewalCallID = 0
+	}
+	if cause != nil && l.isPathSymptom(pending, cause) {
+		l.observer.handlePathSymptom(l, false)
+	}
+	pending.handle(messageType, body, cause)
 	return nil
 }
 

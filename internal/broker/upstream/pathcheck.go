@@ -39,7 +39,7 @@ func (l *Link) checkPath(timeout time.Duration, isPadded bool, done func(hasPass
 		l.checkDeadline = l.loop.Now() + timeout + dialTimeout + 2*(l.config.LinkDelay.Base+l.config.LinkDelay.Jitter)
 	}
 	openCount, hasPassed := 2, true
-	finishCall := func(err error) {
+	recordResult := func(err error) {
 		openCount, hasPassed = openCount-1, hasPassed && err == nil
 		switch {
 		case openCount > 0:
@@ -58,8 +58,8 @@ func (l *Link) checkPath(timeout time.Duration, isPadded bool, done func(hasPass
 			done(hasPassed)
 		}
 	}
-	Call(l, &wire.ReadIndex{Timeout: timeout}, func(_ *wire.ReadIndexReply, err error) { finishCall(err) })
-	Call(l, &wire.Renew{Timeout: timeout}, func(_ *wire.RenewReply, err error) { finishCall(err) })
+	Call(l, &wire.ReadIndex{Timeout: timeout}, func(_ *wire.ReadIndexReply, err error) { recordResult(err) })
+	Call(l, &wire.Renew{Timeout: timeout}, func(_ *wire.RenewReply, err error) { recordResult(err) })
 }
 
 // needsMajority reports whether a request of messageType fails on a path that checkPath fails on.
