@@ -180,23 +180,19 @@ func (s *Sharer) handleReport(inbound *peernet.Inbound, report *pinReport) {
 	}
 }
 
-// renewSilentPins renews the pins that the readers of peer held at its last ping, until it pings again or is removed.
-// They are adopted pins, so they are evicted before those of this member's readers.
+// renewSilentPins renews the pins of the last report of peer, until it pings again or is removed. That includes those without a reader,
+// since the brokers that are cut off with peer move to it. All are evicted before the pins of this member's readers.
 func (s *Sharer) renewSilentPins(peer *peernet.Peer, state *peerPins) {
 	silence, interval := s.measureSilence(state), silenceTicks*s.Config.TickInterval
 	if silence <= interval || silence >= MaxSilentPinDuration || !slices.Contains(s.Network.Peers, peer) {
 		return
 	}
-	var held []history.PinStatus
-	for _, pin := range state.reported {
-		if !pin.IsReleased && pin.RequestedFor > 0 {
-			held = append(held, history.PinStatus{Version: pin.Version, RequestedFor: wire.PinDuration})
-		}
+	held := slices.Clone(state.reported)
+	for index, pin := range held {
+		held[index].RequestedFor, held[index].IsReleased = wire.PinDuration, pin.IsReleased || pin.RequestedFor == 0
 	}
-	if len(held) > 0 {
-		s.History.ExtendPins(held, s.Loop.Now())
-		state.renewalTimer.Reset(interval)
-	}
+	s.History.ExtendPins(held, s.Loop.Now())
+	state.renewalTimer.Reset(interval)
 }
 
 // ForwardFetch sends message, which must not change, to a peer that has pinned its version. If there is none, it fails
