@@ -97,14 +97,14 @@ func (s *Session) GrantLease(ctx context.Context, ttl time.Duration) (*Lease, er
 // ResumeLease renews an existing lease, and continues to renew it like GrantLease. It
 // fails with ErrLeaseExpired if the lease has ended. Use it after ErrLeaseUnconfirmed,
 // or in another process, whose session must first Observe a token of the lease's store.
+// The session's later reads are at least as new as this renewal.
 func (s *Session) ResumeLease(ctx context.Context, id LeaseID) (*Lease, error) {
 	origin := bootclock.ReadOrigin()
-	ttl, sentAt, err := s.core.RenewLease(ctx, id)
+	renewal, err := s.core.ResumeLease(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	s.core.RecordLease(id)
-	return s.startLease(id, ttl, origin.Convert(sentAt)), nil
+	return s.startLease(id, renewal.TTL, origin.Convert(renewal.SentAt)), nil
 }
 
 // RevokeLease ends a lease and deletes its keys in one commit. Revoking a lease that has ended succeeds.
@@ -135,10 +135,10 @@ func (l *Lease) renewOnce() {
 	ctx, cancel := bootclock.WithDeadline(l.lifetime, l.getDeadline())
 	defer cancel()
 	origin := bootclock.ReadOrigin()
-	_, sentAt, err := l.session.core.RenewLease(ctx, l.id)
+	renewal, err := l.session.core.RenewLease(ctx, l.id)
 	switch {
 	case err == nil:
-		l.scheduleRenewal(origin.Convert(sentAt))
+		l.scheduleRenewal(origin.Convert(renewal.SentAt))
 	case IsRetryable(err):
 		l.end(fmt.Errorf("%w; last error: %s", l.describeUnconfirmed(), err.Error()))
 	default:

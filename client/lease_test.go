@@ -85,3 +85,11 @@ func TestResumedLeaseNamesItsStore(t *testing.T) {
 		expectError(t, err, nil)
 	}
 }
+
+func TestResumeLeaseRaisesTokenToItsRenewal(t *testing.T) {
+	session := dialSession(t, startBroker(t, replyInOrder(&wire.RenewReply{Version: 9, TTLs: []time.Duration{time.Hour}})))
+	expectError(t, session.Observe(newToken(5)), nil)
+	_, err := session.ResumeLease(newContext(t, testTimeout), 5)
+	expectError(t, err, nil)
+	expectEqual(t, "token", session.Token(), newToken(9))
+}

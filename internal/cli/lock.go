@@ -75,9 +75,9 @@ func acquireLock(ctx context.Context, name string, lease *programLease) (*client
 	}
 }
 
-// checkLockKey returns nil if the lock is held at the latest version.
+// checkLockKey returns nil if the lock is held, and readable, at the session's version or a later one.
 func checkLockKey(ctx context.Context, session *client.Session, lock *client.Lock) error {
-	entries, err := session.GetMany(ctx, []string{lock.Key()}, client.Latest())
+	entries, err := session.GetMany(ctx, []string{lock.Key()})
 	if err == nil && !entries[0].Found {
 		return describeLostLock(lock)
 	}

@@ -79,7 +79,7 @@ func (l *programLease) renewOnce(ctx context.Context) error {
 	}
 	resumed.Close()
 	if l.lock != nil {
-		// A renewal extends the lock's key only if the user still has its grant afterwards.
+		// A renewal extends the lock's key only if the user had its grant at the renewal's version, which the session now has.
 		if err := checkLockKey(ctx, l.session, l.lock); err != nil {
 			return err
 		}

@@ -50,20 +50,39 @@ func (s *Session) bindLeaseStore(id kv.LeaseID) error {
 	return nil
 }
 
-// RenewLease returns the lease's TTL, and when the successful attempt was sent.
-func (s *Session) RenewLease(ctx context.Context, id kv.LeaseID) (ttl time.Duration, sentAt time.Time, err error) {
+// Renewal describes a successful renewal.
+type Renewal struct {
+	TTL time.Duration
+	// SentAt is when the successful attempt was sent, and Version is the store's version when it was applied.
+	SentAt  time.Time
+	Version uint64
+}
+
+// ResumeLease is RenewLease for a call of the application, whose session then reads at least the renewal's version.
+// Background renewals leave the token unchanged, because they would make each session's cached entries too old.
+func (s *Session) ResumeLease(ctx context.Context, id kv.LeaseID) (Renewal, error) {
+	renewal, err := s.RenewLease(ctx, id)
+	if err == nil {
+		s.RecordLease(id)
+		s.raiseToken(renewal.Version, false)
+	}
+	return renewal, err
+}
+
+// RenewLease renews one lease.
+func (s *Session) RenewLease(ctx context.Context, id kv.LeaseID) (Renewal, error) {
 	if err := s.bindLeaseStore(id); err != nil {
-		return 0, sentAt, err
+		return Renewal{}, err
 	}
 	reply, sentAt, err := s.RenewLeases(ctx, func() []kv.LeaseID { return []kv.LeaseID{id} })
 	if err != nil {
-		return 0, sentAt, err
+		return Renewal{}, err
 	}
 	if reply.TTLs[0] == 0 {
 		s.raiseToken(reply.Version, false)
-		return 0, sentAt, kv.Errorf(kv.CodeLeaseExpired, "lease %d does not exist at version %d", id, reply.Version)
+		return Renewal{}, kv.Errorf(kv.CodeLeaseExpired, "lease %d does not exist at version %d", id, reply.Version)
 	}
-	return reply.TTLs[0], sentAt, nil
+	return Renewal{reply.TTLs[0], sentAt, reply.Version}, nil
 }
 
 // RenewLeases renews up to wire.MaxRenewLeases leases of the store to which the session is bound. Each attempt calls listIDs.

@@ -46,7 +46,7 @@ func (s *session) executeRequest(ctx context.Context, request *checker.Request) 
 			response = s.mirror.ApplyBatch(batch.Snapshot, batch.IsReset, batch.Entries)
 		}
 	case checker.KindRenew:
-		_, _, err = s.RenewLease(ctx, request.Lease)
+		_, err = s.RenewLease(ctx, request.Lease)
 	case checker.KindCommit, checker.KindLeaseCommit:
 		var result clientcore.CommitResult
 		result, err = s.commitTxn(ctx, request.Txn)
