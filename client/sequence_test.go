@@ -34,6 +34,21 @@ func TestFollowSequenceSkipsThePagesOfATrim(t *testing.T) {
 	}
 	expectEqual(t, "keys", strings.Join(keys, " "), "log/7 log/8")
 	listing := getRequests[*wire.List](broker)[1]
-	expectEqual(t, "start", string(listing.Start), "log/7")
+	expectEqual(t, "start", string(listing.Start), "log/7\x00")
 	expectEqual(t, "freshness", listing.Freshness, wire.Freshness{Version: 9})
+}
+
+func TestFollowSequenceAdvancesThroughPagesOfOneKey(t *testing.T) {
+	broker := startBroker(t, func(request wire.Message) wire.Message {
+		if list, isList := request.(*wire.List); isList && string(list.Start) <= "log/7" {
+			return newPage(6, "log/7", "log/8")
+		}
+		return newPage(6, "log/8", "")
+	})
+	for entry, err := range dialSession(t, broker).FollowSequence(newContext(t, testTimeout), "log/", "log/7") {
+		expectError(t, err, nil)
+		expectEqual(t, "key", entry.Key, "log/8")
+		break
+	}
+	expectEqual(t, "count of listings", len(getRequests[*wire.List](broker)), 1)
 }

@@ -80,7 +80,10 @@ func (f *SequenceFollower) readChanges(ctx context.Context) (changes *changeSet,
 			return changes, true, err
 		}
 	}
-	l := listing{session: w.session, request: wire.List{Prefix: []byte(w.target.Key), Start: []byte(f.lastKey)}}
+	l := listing{session: w.session, request: wire.List{Prefix: []byte(w.target.Key)}}
+	if f.lastKey != "" {
+		l.request.Start = []byte(f.lastKey + "\x00") // A page that began at lastKey might hold no other key.
+	}
 	if err := l.readPage(ctx, w.required); err != nil {
 		return nil, false, err
 	}
