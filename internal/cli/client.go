@@ -35,6 +35,8 @@ type clientFlags struct {
 	sessionPath string
 	timeout     time.Duration
 	isJSON      bool
+	// hasNoDeadline makes runInSession ignore timeout.
+	hasNoDeadline bool
 	// namedToken is the newest lease or snapshot that the command names, if any. The session observes it.
 	namedToken client.Token
 }
@@ -172,14 +174,18 @@ func (f *clientFlags) runInSession(action func(ctx context.Context, current *inv
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(f.command.Context(), f.timeout)
-	defer cancel()
+	ctx := f.command.Context()
+	if !f.hasNoDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+	}
 	current := &invocation{suppliedToken: token}
 	current.file, err = f.openSessionFile(ctx)
 	if err != nil {
 		return err
 	}
-	current.client, err = client.Dial(ctx, endpoints...)
+	current.client, err = f.dialEndpoints(ctx, endpoints)
 	if err != nil {
 		return err
 	}
@@ -202,6 +208,20 @@ func (f *clientFlags) runInSession(action func(ctx context.Context, current *inv
 		return fmt.Errorf("%w; the session was not saved: %s", actionErr, saveErr.Error())
 	}
 	return cmp.Or(actionErr, describeLateFailure(current.session.Token(), "the session was not saved", saveErr))
+}
+
+// dialEndpoints reports a long wait that has no deadline, since a mistyped endpoint looks like a broker that is restarting.
+func (f *clientFlags) dialEndpoints(ctx context.Context, endpoints []string) (*client.Client, error) {
+	if f.hasNoDeadline {
+		limited, cancel := context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+		connection, err := client.Dial(limited, endpoints...)
+		if !client.IsRetryable(err) || ctx.Err() != nil {
+			return connection, err
+		}
+		f.command.PrintErrf("rootcast: still waiting for a broker after %s: %v\n", f.timeout, err)
+	}
+	return client.Dial(ctx, endpoints...)
 }
 
 // queryInSession is runInSession for an action with a result. Printing the result after it

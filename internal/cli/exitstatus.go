@@ -13,12 +13,16 @@ import (
 const (
 	exitNotFound       = 1 // also a failed condition, an expired lease, a lost lock or an existing destination key
 	exitFinalError     = 2
-	exitOutcomeUnknown = 3  // also a success whose result was not recorded
-	exitRetryable      = 75 // EX_TEMPFAIL
+	exitOutcomeUnknown = 3   // also a success whose result was not recorded
+	exitRetryable      = 75  // EX_TEMPFAIL
+	exitSignalBase     = 128 // plus the number of the signal that ended a wait for a lock
 )
 
 // errSucceeded marks a failure that followed the command's effect. Its status must not mean "not applied".
 var errSucceeded = errors.New("the command succeeded")
+
+// errNotStarted marks a stop signal that "lock" or "lease run" has received before its program started.
+var errNotStarted = errors.New("the program was not started")
 
 // describeLateFailure returns nil if err is nil. It does not wrap err, whose class must not select the exit status.
 func describeLateFailure(token client.Token, consequence string, err error) error {
@@ -39,6 +43,9 @@ func getExitStatus(err error) int {
 	}
 	if failure, ok := errors.AsType[*pmi.JobError](err); ok {
 		return failure.Status
+	}
+	if number, ok := errors.AsType[stopSignalError](err); ok && errors.Is(err, errNotStarted) {
+		return exitSignalBase + int(number)
 	}
 	switch {
 	case err == nil:

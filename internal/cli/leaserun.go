@@ -16,7 +16,11 @@ import (
 	"holloway.example/rootcast/internal/platform/proctree"
 )
 
-const leaseVariable = "ROOTCAST_LEASE"
+const (
+	leaseVariable = "ROOTCAST_LEASE"
+	// minRevocationTimeout applies if no program has run. It is short, because the command's timeout may have passed.
+	minRevocationTimeout = 2 * time.Second
+)
 
 func newLeaseRunCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -33,7 +37,9 @@ that outlive PROGRAM are terminated before the lease is revoked. The lease lasts
 	command.Flags().SetInterspersed(false)
 	runner := addProgramFlags(command)
 	command.RunE = func(_ *cobra.Command, argv []string) error {
-		return runner.runProgram(argv, func(context.Context, *invocation, *programLease) ([]string, error) { return nil, nil })
+		return runner.runProgram(argv, func(ctx context.Context, _ *invocation, lease *programLease) ([]string, error) {
+			return nil, lease.takeOverRenewals(ctx)
+		})
 	}
 	return command
 }
@@ -51,7 +57,8 @@ func addProgramFlags(command *cobra.Command) *programRunner {
 	return r
 }
 
-// runProgram grants a lease, and calls prepare, whose result it adds to the environment. It then runs argv, and revokes the lease.
+// runProgram grants a lease, and calls prepare, which must take over its renewals, and whose result it adds to the environment.
+// It then runs argv, and revokes the lease.
 func (r *programRunner) runProgram(argv []string, prepare func(context.Context, *invocation, *programLease) ([]string, error)) error {
 	// Signals stay caught until the lease is revoked and the session is saved.
 	stopCatching := func() {}
@@ -61,17 +68,20 @@ func (r *programRunner) runProgram(argv []string, prepare func(context.Context, 
 		if err != nil {
 			return err
 		}
-		variables, runErr := prepare(ctx, current, lease)
-		if runErr == nil {
-			runErr = lease.takeOverRenewals(r.command.Context(), r.timeout)
-		}
 		var signals <-chan os.Signal
 		signals, stopCatching = catchJobSignals()
+		preparing, finishPreparing := cancelOnStopSignal(ctx, signals)
+		variables, runErr := prepare(preparing, current, lease)
+		revocationTimeout := max(r.timeout, minRevocationTimeout)
+		if err := finishPreparing(); err != nil {
+			runErr, revocationTimeout = fmt.Errorf("%w: %w", errNotStarted, err), minRevocationTimeout
+		}
 		if runErr == nil {
 			variables = append(variables, leaseVariable+"="+formatLease(current.session, lease.Lease).String())
 			runErr = runWithLease(r.command, argv, append(r.buildEnvironment(), variables...), lease, r.gracePeriod, signals)
+			revocationTimeout = max(r.timeout, defaultTimeout)
 		}
-		if err := revokeProgramLease(context.WithoutCancel(ctx), lease, r.timeout, signals); err != nil {
+		if err := revokeProgramLease(context.WithoutCancel(ctx), lease, revocationTimeout, signals); err != nil {
 			// The program's status stands: a retryable one would make a script run it again.
 			r.command.PrintErrf("rootcast: lease %d was not revoked, and will expire: %v\n", lease.ID(), err)
 		}

@@ -38,18 +38,17 @@ version of the key ` + lockKeyVariable + `, which exists while the lock is held.
 		if command.ArgsLenAtDash() != 1 {
 			return newUsageError(command, "expected one NAME, and then -- before PROGRAM")
 		}
+		runner.hasNoDeadline = !command.Flags().Changed("timeout")
 		return runner.runProgram(arguments[1:], func(ctx context.Context, current *invocation, lease *programLease) ([]string, error) {
-			if !command.Flags().Changed("timeout") {
-				ctx = command.Context()
-			}
-			lock, err := acquireLock(ctx, arguments[0], lease)
-			if err != nil {
+			if err := acquireLock(ctx, arguments[0], lease); err != nil {
 				return nil, err
 			}
-			lease.lock = lock
+			lock := lease.lock
 			variables := []string{fmt.Sprint(fencingTokenVariable, "=", lock.FencingToken()), lockKeyVariable + "=" + lock.Key()}
 			// The program must read what earlier holders wrote. Without a token or a session file, it reads at Latest.
-			if _, isSet := os.LookupEnv(tokenVariable); isSet {
+			// With --session, the program's session file may be another than this command's.
+			_, hasSessionFile := os.LookupEnv(sessionVariable)
+			if _, isSet := os.LookupEnv(tokenVariable); isSet || hasSessionFile && command.Flags().Changed("session") {
 				variables = append(variables, tokenVariable+"="+current.session.Token().String())
 			}
 			return variables, current.saveSession(ctx)
@@ -58,19 +57,21 @@ version of the key ` + lockKeyVariable + `, which exists while the lock is held.
 	return command
 }
 
-// acquireLock waits until ctx ends. No program runs yet, so it replaces a lease that may have expired, and enqueues again.
-func acquireLock(ctx context.Context, name string, lease *programLease) (*client.Lock, error) {
+// acquireLock waits until ctx ends, and sets lease.lock. No program runs yet, so it replaces a lease that may have expired, and enqueues again.
+func acquireLock(ctx context.Context, name string, lease *programLease) (err error) {
 	for {
-		lock, err := lease.session.Lock(ctx, name, lease.Lease)
-		if !errors.Is(err, client.ErrLeaseUnconfirmed) {
-			return lock, err
+		if lease.lock, err = lease.session.Lock(ctx, name, lease.Lease); err == nil {
+			if err = lease.takeOverRenewals(ctx); !errors.Is(err, client.ErrLeaseExpired) {
+				return err
+			}
+		} else if !errors.Is(err, client.ErrLeaseUnconfirmed) {
+			return err
 		}
-		// After an unknown outcome the Lease is still the unconfirmed one, so the next iteration repeats this.
 		switch err := lease.replaceLease(ctx); {
 		case ctx.Err() != nil:
-			return nil, fmt.Errorf("%w: lock %.128q was not acquired: %w", client.ErrNotFresh, name, ctx.Err())
-		case err != nil && !errors.Is(err, client.ErrOutcomeUnknown):
-			return nil, err
+			return fmt.Errorf("%w: lock %.128q was not acquired: %w", client.ErrNotFresh, name, ctx.Err())
+		case err != nil:
+			return err
 		}
 	}
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -37,15 +38,26 @@ func grantProgramLease(ctx context.Context, session *client.Session, ttl time.Du
 		return nil, fmt.Errorf("--ttl is %s: expected %s to %s", ttl, client.MinLeaseTTL, client.MaxTTL)
 	}
 	ttl = min(ttl, client.MaxTTL-leaseMargin)
-	lease := &programLease{session: session, ttl: ttl, deadline: bootclock.Now().Add(ttl)}
-	var err error
-	lease.Lease, err = session.GrantLease(ctx, ttl+leaseMargin)
-	return lease, err
+	// A lease that nobody knows has no keys, and expires. So a grant with an unknown outcome has no effect.
+	for {
+		deadline := bootclock.Now().Add(ttl)
+		granted, err := session.GrantLease(ctx, ttl+leaseMargin)
+		switch {
+		case !errors.Is(err, client.ErrOutcomeUnknown):
+			return &programLease{Lease: granted, session: session, ttl: ttl, deadline: deadline}, err
+		case ctx.Err() != nil:
+			return nil, fmt.Errorf("%w: no lease was confirmed, so the program was not started: %s", client.ErrUnavailable, err.Error())
+		}
+	}
 }
 
 // replaceLease revokes the Lease, and grants another. It leaves l unchanged after an error.
 func (l *programLease) replaceLease(ctx context.Context) error {
-	if _, err := l.Revoke(ctx); err != nil {
+	_, err := l.Revoke(ctx)
+	for errors.Is(err, client.ErrOutcomeUnknown) && ctx.Err() == nil {
+		_, err = l.Revoke(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	granted, err := grantProgramLease(ctx, l.session, l.ttl)
@@ -56,14 +68,18 @@ func (l *programLease) replaceLease(ctx context.Context) error {
 }
 
 // takeOverRenewals closes the Lease, and makes deadline recent enough to start a program.
-func (l *programLease) takeOverRenewals(ctx context.Context, timeout time.Duration) error {
+func (l *programLease) takeOverRenewals(ctx context.Context) error {
 	l.Close()
-	if bootclock.Now() < l.getRenewalTime() {
-		return nil
+	// The first renewal may have waited for the end of an outage, and its deadline counts from its start.
+	for range 2 {
+		if bootclock.Now() < l.getRenewalTime() {
+			break
+		}
+		if err := l.renewOnce(ctx); err != nil {
+			return err
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return l.renewOnce(ctx)
+	return nil
 }
 
 // getRenewalTime leaves two thirds of ttl for the retries of a renewal. The jitter spreads the renewals of a job's leases.

@@ -49,6 +49,10 @@ func notifyOnStopSignalOrHangup(parent context.Context) (context.Context, contex
 	}
 }
 
+type stopSignalError syscall.Signal
+
+func (e stopSignalError) Error() string { return fmt.Sprintf("%s signal received", syscall.Signal(e)) }
+
 // cancelOnStopSignal consumes signals until finish is called, and cancels ctx at any but SIGUSR1 and SIGUSR2.
 // Each call of finish returns the error that describes that signal, or nil.
 func cancelOnStopSignal(parent context.Context, signals <-chan os.Signal) (ctx context.Context, finish func() error) {
@@ -62,7 +66,8 @@ func cancelOnStopSignal(parent context.Context, signals <-chan os.Signal) (ctx c
 				return
 			case received := <-signals:
 				if received != syscall.SIGUSR1 && received != syscall.SIGUSR2 {
-					err := fmt.Errorf("%s signal received", received)
+					number, _ := received.(syscall.Signal)
+					err := stopSignalError(number)
 					cancel(err)
 					result <- err
 					return

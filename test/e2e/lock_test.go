@@ -39,7 +39,11 @@ func TestLockCommandServesContendersInOrder(t *testing.T) {
 	f.startProgram(1, "rootcast", "lock", "locks/test", "--timeout", "1s", "--", "true").requireExit(75, "was not acquired")
 	f.startProgram(1, "rootcast", "lock", "locks/test", "true").requireExit(2, "-- before PROGRAM")
 	interrupted.sendSignal(syscall.SIGINT)
-	interrupted.waitForExit()
+	interrupted.requireExit(130, "the program was not started")
+	keyCount, err := f.openSession(1).Count(f.Ctx, "locks/test/", client.Latest())
+	if requireNoError(t, err); keyCount != 3 {
+		t.Errorf("the queue has %d keys after an interrupt, expected 3", keyCount)
+	}
 	if output := second.getOutput() + third.getOutput(); output != "" {
 		t.Fatalf("a contender printed %q while the lock was held", output)
 	}

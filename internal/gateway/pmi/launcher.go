@@ -238,6 +238,9 @@ func (l *launcher) register() (*client.Lease, error) {
 		ttl = min(ttl*3/2, client.MaxTTL)
 	}
 	lease, err := l.session.GrantLease(ctx, ttl)
+	if errors.Is(err, client.ErrOutcomeUnknown) { // A lease that nobody knows has no effect.
+		return nil, fmt.Errorf("%w: no lease was confirmed, so no rank was started: %s", client.ErrUnavailable, err.Error())
+	}
 	if err != nil {
 		return nil, err
 	}
