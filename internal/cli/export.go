@@ -30,7 +30,7 @@ func newExportCommand() *cobra.Command {
 		Long: `Print the keys that start with PREFIX, in byte order and from one snapshot, for
 "rootcast import". The prefix "" exports the whole store. Each line is
 {"key": ..., "value": ...}, with key_base64 or value_base64 for bytes that are
-not UTF-8. Versions, leases and TTLs are not exported.
+not UTF-8. Versions, leases, TTLs and the keys of locks are not exported.
 
 --timeout limits each wait for the store, not the whole export.`,
 		Example: `  rootcast export job/42/ > job42.jsonl
@@ -61,8 +61,8 @@ func exportPrefix(ctx context.Context, flags *clientFlags, current *invocation, 
 	defer progress.finish()
 	output := bufio.NewWriterSize(flags.command.OutOrStdout(), exportBufferBytes)
 	list := listCommand{clientFlags: flags, includesValues: true, printRecord: func(entry client.Entry) error {
-		// The values of an open allgather belong to its barrier, which is not exported.
-		if _, _, isGathered := kv.ParseGatherKey(entry.Key); isGathered {
+		// The values of an open allgather belong to its barrier, and a lock's keys to its contenders. Neither is exported.
+		if _, _, isGathered := kv.ParseGatherKey(entry.Key); isGathered || kv.IsLockValue(entry.Value) {
 			return nil
 		}
 		progress.addKeys(1, len(entry.Key)+len(entry.Value))

@@ -13,6 +13,8 @@ import (
 type CommitList struct {
 	sources [][]byte
 	spans   []commitSpan
+	// LastLockTransferVersion is the last version that was executed with txn.WriteSet.TransfersLockKeys, or zero.
+	LastLockTransferVersion uint64
 }
 
 // commitSpan locates the body of a commit in one of CommitList.sources.

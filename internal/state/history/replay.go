@@ -78,6 +78,7 @@ func (p *pin) replaySegment(commits *CommitList, lastVersion uint64) {
 		if err := codec.Parse(encoded, &body); err != nil {
 			panic("statemachine: the data of an applied entry changed in memory")
 		}
+		set.TransfersLockKeys = version <= commits.LastLockTransferVersion
 		cost := set.ReplayOperations(editor, body.Txn.Operations, version)
 		addedBytes += uint64(len(encoded) + cost.CopiedBytes)
 		bufferBytes += uint64(len(encoded) + cost.EstimateRetainedBytes())

@@ -56,6 +56,9 @@ func (m *Machine) executeWithinBudget(user uint32, request *kv.Txn, body []byte)
 	}
 	m.makeRoomInEntry(set.GetCost())
 	m.keys.AddCost(m.commitWrites(set.Writes, body))
+	if set.TransfersLockKeys {
+		m.pending.writes.LastLockTransferVersion = m.version
+	}
 	m.leases.ApplyWrites(m.getContext(), user, set.Writes)
 	for index := range set.Writes {
 		if applied := &set.Writes[index]; applied.Kind == txn.WriteDeletePrefix && applied.Origin != txn.OriginRange {

@@ -8,6 +8,8 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/history"
+	"holloway.example/rootcast/internal/state/replicated"
 	"holloway.example/rootcast/internal/state/txn"
 )
 
@@ -290,5 +292,24 @@ func BenchmarkLargeTransfers(b *testing.B) {
 				requireEqual(b, "result", d.applyBatch(time.Minute, AppendCommit(nil, 1, body)).Commits[0].Reply.Result, kv.CodeOK)
 			}
 		})
+	}
+}
+
+func TestTransfersOmitKeysOfLocks(t *testing.T) {
+	lockValue := kv.LockMarker + strings.Repeat("0", kv.LockValueBytes-len(kv.LockMarker))
+	for level, expected := range map[replicated.Level][]string{
+		replicated.LevelCapacity:  {"a/3", "a/4", "a/5", "b/1", "b/2", "b/3", "b/4", "b/5", "c/1", "c/2"},
+		replicated.LevelIntegrity: {"a/5", "b/2", "b/4", "b/5", "c/2", "c/4"},
+	} {
+		d, snapshots := newDriverAtLevel(level), history.New(history.Limits{WindowBytes: 1 << 30})
+		puts := []kv.Operation{buildPut("a/1", lockValue), buildPut("a/2", ""), buildPut("a/3", lockValue), buildPut("a/4", ""), buildPut("a/5", "")}
+		snapshots.Add(d.applyOperations(puts...).GetHistoryUpdate(), 0)
+		batch := AppendCommit(nil, 1, d.buildBody(buildCopy("a/", "b/"), buildMove("a/", "c/", 2)))
+		update := d.applyBatch(0, AppendCommit(batch, 2, d.buildBody(buildPut(expected[0], ""))))
+		snapshots.Add(update.GetHistoryUpdate(), 0)
+		requireEqual(t, "keys", listKeys(d.State().Tree), expected)
+		replayed, err := snapshots.Pin(update.Commits[0].Reply.Version, 0)
+		requireEqual(t, "error of the replay", err, nil)
+		requireEqual(t, "replayed keys", listKeys(replayed), expected)
 	}
 }

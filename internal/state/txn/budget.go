@@ -197,6 +197,7 @@ func (k *Keyspace) StartCommit(context replicated.Context, user uint32, request 
 		isThrottled: rangeDebt > rangeWorkShare*maxRangeBurst, countsCoveringAsMoved: context.Level < replicated.LevelIntegrity,
 		entryFirstVersion: k.entry.firstVersion, user: user,
 	}
+	k.writeSet.TransfersLockKeys = context.Level < replicated.LevelIntegrity
 	if isPaced {
 		budget.pacedTime = requestCost.EstimateTime()
 	}

@@ -39,6 +39,9 @@ func (s *WriteSet) evaluateTransfer(operation *kv.Operation) {
 	limit := int(min(operation.Delta, int64(s.budget.getMaxListedCount())))
 	keys := s.listKeys(source, computePrefixEnd(source), limit)
 	s.addRangeCost(Cost{KeyCount: len(keys)})
+	if !s.TransfersLockKeys {
+		keys = s.omitLockKeys(operation, keys, limit)
+	}
 	names := make([]string, len(keys))
 	if len(keys) > maxReusedKeyCount && s.Err == nil {
 		// measureNextWrite sizes its map by expectedCount.
@@ -51,6 +54,27 @@ func (s *WriteSet) evaluateTransfer(operation *kv.Operation) {
 	if s.Err == nil {
 		s.ranges.freeNameWords -= s.Results.AppendTransfer(names, s.ranges.freeNameWords)
 	}
+}
+
+// omitLockKeys replaces the keys of locks in a listing of at most limit keys with the source's next ones. A move deletes them.
+func (s *WriteSet) omitLockKeys(operation *kv.Operation, listed []listedKey, limit int) []listedKey {
+	kept := listed[:0]
+	for s.Err == nil && len(listed) > 0 {
+		isLimited, lastKey := len(kept)+len(listed) == limit, listed[len(listed)-1].key
+		for _, next := range listed {
+			if next.state.size != kv.LockValueBytes || !kv.IsLockValue(s.readValue(next.key, next.state)) {
+				kept = append(kept, next)
+			} else if operation.Kind.IsMove() {
+				s.addWrite(Write{Kind: WriteDelete, Key: next.key}, next.state)
+			}
+		}
+		if !isLimited || len(kept) == limit {
+			break
+		}
+		listed = s.listKeys(lastKey+"\x00", computePrefixEnd(operation.Key), limit-len(kept))
+		s.addRangeCost(Cost{KeyCount: len(listed)})
+	}
+	return kept
 }
 
 func (s *WriteSet) transferKey(operation *kv.Operation, sourceKey string, source keyState, destinationKey string) error {

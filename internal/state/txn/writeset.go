@@ -126,6 +126,8 @@ type WriteSet struct {
 	Results kv.PackedResults
 	// Err is the first failure of an operation. The later operations still have writes, for the checks that take precedence.
 	Err error
+	// TransfersLockKeys selects the rule below replicated.LevelIntegrity, by which moves and copies take the keys of locks too. It outlasts reset.
+	TransfersLockKeys bool
 
 	editor        *tree.Editor
 	expectedCount int
