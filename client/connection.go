@@ -23,6 +23,8 @@ const (
 	maxRenewalBytes = 2 * maxInFlightBytes
 	// callOverheadBytes is charged for each request, which also bounds their count.
 	callOverheadBytes = 128
+	// maxUnbudgetedBytes is the largest request that a broker always reads. At a larger one it may stop reading until it has memory.
+	maxUnbudgetedBytes = 2 << 10
 )
 
 // connection multiplexes calls on one socket, to the one store named in its Welcome.
@@ -36,9 +38,10 @@ type connection struct {
 	// stopClosing cancels the closing of socket at the end of the client's lifetime.
 	stopClosing func() bool
 
-	isClosed        atomic.Bool // set under mutex
-	hasReader       atomic.Bool // set under mutex; see input
-	interruptReader func()      // makes the reader check its call; allocated once
+	isClosed            atomic.Bool // set under mutex
+	hasReader           atomic.Bool // set under mutex; see input
+	hasSentLargeRequest atomic.Bool // of more than maxUnbudgetedBytes; set under mutex
+	interruptReader     func()      // makes the reader check its call; allocated once
 
 	// Every call reads the fields above, and writes the next group. The padding keeps them, and the reader's, on separate cache lines.
 	_               cpu.CacheLinePad
@@ -87,6 +90,7 @@ func newConnection(endpoint *endpoint, socket *net.UnixConn, stopClosing func() 
 		return nil, err
 	}
 	c.Init(c, endpoint.path, &welcome)
+	c.IsForRenewals = endpoint.isForRenewals
 	c.RecordLogIndex(welcome.Head.LogIndex, time.Now())
 	return c, nil
 }
@@ -117,6 +121,16 @@ func (c *connection) RoundTrip(ctx context.Context, request wire.Request, reply 
 		return c.NewNoReplyError(call.err)
 	}
 	return c.ParseReply(&call.codec, call.replyType, call.body, reply)
+}
+
+// SelectRenewalConnection implements clientcore.RenewalRouter. A client that sends only small requests opens no further connection.
+func (c *connection) SelectRenewalConnection(ctx context.Context) *clientcore.Connection {
+	if c.hasSentLargeRequest.Load() && c.endpoint.renewalEndpoint != nil {
+		if other, err := c.endpoint.renewalEndpoint.connect(ctx); err == nil && other.Store == c.Store {
+			return &other.Connection
+		}
+	}
+	return &c.Connection
 }
 
 // SendOneWay implements clientcore.OneWaySender.
@@ -162,6 +176,9 @@ func (c *connection) sendRequest(call *call, request wire.Message, timeout time.
 			c.endpoint.path, limitBytes)
 	}
 	call.costBytes = c.queueRequest(request) + callOverheadBytes
+	if call.costBytes > maxUnbudgetedBytes+callOverheadBytes && !c.hasSentLargeRequest.Load() {
+		c.hasSentLargeRequest.Store(true)
+	}
 	call.id = c.lastID
 	call.expiryTick = c.watchRequest(timeout)
 	c.pending[call.id] = call

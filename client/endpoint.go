@@ -38,8 +38,9 @@ type endpoint struct {
 	wasWelcomed atomic.Bool
 	// silenceCount is how often the broker was found silent.
 	silenceCount atomic.Uint64
-	// largeCommitEndpoint has a second shared connection to the same broker, for runCommit. Its own field is nil.
-	largeCommitEndpoint *endpoint
+	// These have further shared connections to the same broker, for runCommit and SelectRenewalConnection. Their own fields are nil.
+	largeCommitEndpoint, renewalEndpoint *endpoint
+	isForRenewals                        bool
 
 	mutex               sync.Mutex
 	lastDial, lastProbe *dial

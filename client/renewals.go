@@ -2,18 +2,21 @@ package client
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
-	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/bootclock"
 )
 
 // renewalSlotWidth is how much earlier than due a lease may be renewed, so that it shares a request with others.
 const renewalSlotWidth = 10 * time.Millisecond
+
+// maxLeasesPerRenewal keeps a renewal, whose other fields take less than 48 bytes, within maxUnbudgetedBytes.
+const maxLeasesPerRenewal = (maxUnbudgetedBytes - 48) / binary.MaxVarintLen64
 
 // renewalSlot identifies leases that are renewed together. They have one TTL, so that their retries have about the same deadline.
 type renewalSlot struct {
@@ -48,7 +51,7 @@ func (s *renewalSchedule) addLease(lease *Lease, dueTime bootclock.Time) {
 	if group == nil {
 		group = &renewalGroup{leases: map[*Lease]struct{}{}}
 		group.timer = bootclock.AfterFunc(slot.dueTime, func() {
-			for leases := range slices.Chunk(s.takeLeases(slot), wire.MaxRenewLeases) {
+			for leases := range slices.Chunk(s.takeLeases(slot), maxLeasesPerRenewal) {
 				go renewTogether(leases)
 			}
 		})

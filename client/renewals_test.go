@@ -64,3 +64,28 @@ func TestLeasesShareRenewalsAndEndSeparately(t *testing.T) {
 		expectError(t, leases[id].Err(), nil)
 	}
 }
+
+func TestRenewalsPassLargeRequestThatBrokerPostpones(t *testing.T) {
+	t.Parallel()
+	for name, sendLargeRequest := range map[string]func(*Session){
+		"commit": func(session *Session) { _, _ = session.Put(t.Context(), "key", make([]byte, maxUnbudgetedBytes)) },
+		"read":   func(session *Session) { _, _ = session.GetMany(t.Context(), slices.Repeat([]string{"key"}, 1000)) },
+	} {
+		postponed := make(chan struct{}, 1)
+		broker := startBroker(t, func(request wire.Message) wire.Message {
+			if request.Type() == wire.TypeRenew {
+				return &wire.RenewReply{TTLs: []time.Duration{time.Hour}}
+			}
+			postponed <- struct{}{}
+			<-t.Context().Done() // The broker reads no more of this connection.
+			return nil
+		})
+		session, ctx := dialSession(t, broker), newContext(t, testTimeout)
+		expectError(t, session.Observe(newToken(5)), nil)
+		go sendLargeRequest(session)
+		<-postponed
+		_, err := session.ResumeLease(ctx, 5)
+		expectError(t, err, nil)
+		expectEqual(t, "count of connections after a large "+name, broker.connectionCount.Load(), 2)
+	}
+}

@@ -36,6 +36,12 @@ type OneWaySender interface {
 	SendOneWay(id uint64, message wire.Message)
 }
 
+// RenewalRouter is a Transport on which a request may wait behind a large one.
+type RenewalRouter interface {
+	// SelectRenewalConnection returns a connection to the same store for a request that keeps a lease or a pin alive.
+	SelectRenewalConnection(ctx context.Context) *Connection
+}
+
 // Connection is the state of a connection to a broker, which serves the one store named in its wire.Welcome.
 type Connection struct {
 	Transport
@@ -43,6 +49,8 @@ type Connection struct {
 	Store    kv.StoreID // zero if the broker has no root
 	Revision uint32     // wire.Welcome.Revision
 	mergerID uint64     // wire.Welcome.MergerID
+	// IsForRenewals is set for the further connection that a RenewalRouter opens.
+	IsForRenewals bool
 	// headVersion and logIndex are the highest values that the broker has reported. They advance together, since a fence needs both to be recent.
 	headVersion, logIndex atomic.Uint64
 	// logIndexTime is when logIndex was reported, in Unix seconds, which also advance while the machine is suspended.
@@ -75,6 +83,13 @@ func (c *Connection) sendOneWay(id uint64, message wire.Message) {
 	if sender, canSend := c.Transport.(OneWaySender); canSend {
 		sender.SendOneWay(id, message)
 	}
+}
+
+func (c *Connection) selectRenewalConnection(ctx context.Context) *Connection {
+	if router, canRoute := c.Transport.(RenewalRouter); canRoute {
+		return router.SelectRenewalConnection(ctx)
+	}
+	return c
 }
 
 // Init sets the connection's state from the handshake with the endpoint at path.

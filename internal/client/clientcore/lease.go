@@ -93,7 +93,7 @@ func (s *Session) RenewLeases(ctx context.Context, listIDs func() []kv.LeaseID) 
 		if len(ids) == 0 {
 			return nil
 		}
-		sentAt = s.Client.Now()
+		connection, sentAt = connection.selectRenewalConnection(ctx), s.Client.Now()
 		if err := connection.RoundTrip(ctx, &wire.Renew{Timeout: timeout, Leases: ids}, &reply); err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ type pinTable struct {
 
 type heldPin struct {
 	readerCount int
-	// connections has those that carried a wire.Pin, at most one for each endpoint.
+	// connections has those that carried a wire.Pin, at most one of each kind for each endpoint.
 	connections []*Connection
 }
 
@@ -64,7 +64,10 @@ func (t *pinTable) recordRequest(connection *Connection, version uint64) {
 	defer t.mutex.Unlock()
 	token := kv.Token{Store: connection.Store, Version: version}
 	if pin, hasReaders := t.pins[token]; hasReaders {
-		pin.connections = append(slices.DeleteFunc(pin.connections, func(old *Connection) bool { return old.path == connection.path }), connection)
+		isReplaced := func(old *Connection) bool {
+			return old.path == connection.path && old.IsForRenewals == connection.IsForRenewals
+		}
+		pin.connections = append(slices.DeleteFunc(pin.connections, isReplaced), connection)
 		t.pins[token] = pin
 	}
 }

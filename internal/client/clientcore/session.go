@@ -158,6 +158,7 @@ func (s *Session) sendRequest(
 			return errRangeUnsupported
 		}
 		if pin, isPin := e.request.(*wire.Pin); isPin {
+			connection = connection.selectRenewalConnection(ctx)
 			s.Client.pins.recordRequest(connection, pin.Version)
 		}
 		if err := connection.RoundTrip(ctx, e.request, e.reply); err != nil {
