@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -85,4 +86,30 @@ func TestLostFenceResumesFromItsWrites(t *testing.T) {
 	_, err := session.Barrier(newContext(t, testTimeout), "b", 0, 2)
 	expectError(t, err, nil)
 	expectEqual(t, "resumption of the next call", getRequests[*wire.ReadIndex](broker)[1].Resumption, wire.Resumption{})
+}
+
+func TestBarrierResumesFenceThatHasNotReturned(t *testing.T) {
+	t.Parallel()
+	fences := make(chan *wire.Fence, 1)
+	broker := startBroker(t, func(request wire.Message) wire.Message {
+		if fence, isFence := request.(*wire.Fence); isFence {
+			fences <- fence
+			return nil
+		}
+		return releaseEveryRank(request)
+	})
+	broker.enableFences(3)
+	session, result := dialSession(t, broker), make(chan error)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		_, err := session.Fence(ctx, "b", 0, 2, PutOperation("key", nil))
+		result <- err
+	}()
+	ticket := (<-fences).Ticket
+	_, err := session.Barrier(newContext(t, testTimeout), "b", 0, 2)
+	expectError(t, err, nil)
+	expectEqual(t, "resumption", getRequests[*wire.ReadIndex](broker)[0].Resumption, wire.Resumption{Kind: wire.ResumeSince, Round: 3, Ticket: ticket})
+	cancel()
+	expectError(t, <-result, ErrOutcomeUnknown)
+	expectEqual(t, "count of unresolved rounds", len(session.State().Barriers), 0)
 }

@@ -59,8 +59,9 @@ func (s *Session) runGatherRound(ctx context.Context, name string, rank, size in
 		return nil, err
 	}
 	values, ownCaller, err := s.fetchGatheredValues(ctx, name, rank, size, token)
-	// A resumed call has its ticket, and may have passed another value before.
-	if values != nil && ownCaller != wire.NewCaller(uint32(rank), barrier.round.ticket) && !bytes.Equal(values[rank], value) {
+	// A resumed call has its ticket, and may have passed another value before. A call that overlaps this one takes its ticket too.
+	isResumedValue := mayBeSaved && ownCaller == wire.NewCaller(uint32(rank), barrier.round.ticket)
+	if values != nil && !isResumedValue && !bytes.Equal(values[rank], value) {
 		return nil, newBarrierError(name, fmt.Sprintf("completed with the value of another call of rank %d", rank), new(wire.Missing))
 	}
 	switch {

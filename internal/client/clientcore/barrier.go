@@ -121,9 +121,26 @@ func (s *Session) deleteRound(key barrierKey, round joinedRound) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.rounds[key].ticket == round.ticket {
-		delete(s.rounds, key)
+		s.dropRound(key)
 	}
-	if len(s.rounds) == 0 {
+}
+
+// replaceRound replaces the record of key with round, or deletes it if round is zero. It does nothing unless the record is replaced.
+func (s *Session) replaceRound(key barrierKey, replaced, round joinedRound) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch kept, isUnresolved := s.rounds[key]; {
+	case !isUnresolved || kept != replaced:
+	case round != joinedRound{}:
+		s.rounds[key] = round
+	default:
+		s.dropRound(key)
+	}
+}
+
+// dropRound deletes the record of key. The caller holds mutex.
+func (s *Session) dropRound(key barrierKey) {
+	if delete(s.rounds, key); len(s.rounds) == 0 {
 		s.rounds = nil
 	}
 }

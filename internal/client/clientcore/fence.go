@@ -114,7 +114,15 @@ func (f *Fence) PrepareAttempt(ctx context.Context, connection *Connection) erro
 		Commit: commit.Request, Name: b.key.name, Rank: uint32(b.key.rank), Size: b.arrival.Size, Ticket: b.round.ticket,
 		SinceVersion: max(connection.headVersion.Load(), b.session.version.Load()),
 	}
+	if err == nil {
+		// The rank may count from now on, so a call that starts before this one has returned must resume its round.
+		_, _ = b.session.recordRound(b.key, joinedRound{}, f.getSentRound()) // joinRound reports a full table.
+	}
 	return err
+}
+
+func (f *Fence) getSentRound() joinedRound {
+	return joinedRound{position: f.Request.SinceVersion, ticket: f.Request.Ticket, isSince: true}
 }
 
 // FinishAttempt takes the result of a round trip of Request outside RunWrites, which continues the call unless the error is final.
@@ -131,6 +139,7 @@ func (f *Fence) finishAttempt(connection *Connection, err error) error {
 	if err == nil && reply.Result == kv.CodeUnavailable {
 		connection.RecordLogIndex(reply.LogIndex, commit.attemptStartTime)
 		f.isMergeable, commit.bodyStore = false, 0
+		b.session.replaceRound(b.key, f.getSentRound(), joinedRound{})
 		return errNotMerged
 	}
 	commit.Reply = wire.CommitReply{Result: reply.Result, Version: reply.Version, LogIndex: reply.LogIndex}
@@ -138,14 +147,16 @@ func (f *Fence) finishAttempt(connection *Connection, err error) error {
 		// The rank may have arrived too.
 		f.isMergeable = false
 		b.session.bindStore(connection.Store)
-		b.resumeRound(joinedRound{position: f.Request.SinceVersion, ticket: b.round.ticket, isSince: true})
+		b.setResumption(f.getSentRound())
+	} else if err != nil || reply.Result != kv.CodeOK {
+		b.session.replaceRound(b.key, f.getSentRound(), joinedRound{})
 	}
 	if err != nil || reply.Result != kv.CodeOK {
 		return err
 	}
 	b.Phase, b.round.position, b.wasSent, b.reply = PhaseArrival, reply.Round, true, reply.Arrival
 	if b.ApplyReply(connection) != nil {
-		if b.round, b.Err = b.session.recordRound(b.key, joinedRound{}, b.round); b.Err != nil {
+		if b.round, b.Err = b.session.recordRound(b.key, f.getSentRound(), b.round); b.Err != nil {
 			b.Phase = PhaseEnded
 		}
 	}
@@ -160,7 +171,9 @@ func (f *Fence) finishWrites(_ CommitResult, err error) error {
 		b.session.deleteRound(b.key, b.round)
 	case b.resumption.Kind == wire.ResumeSince:
 		// The store may have evicted the outcomes that followed SinceVersion.
-		b.resumeRound(joinedRound{position: f.commit.Reply.Version - 1, ticket: b.resumption.Ticket, isSince: true})
+		narrowed := joinedRound{position: f.commit.Reply.Version - 1, ticket: b.resumption.Ticket, isSince: true}
+		b.session.replaceRound(b.key, b.getResumedRound(), narrowed)
+		b.setResumption(narrowed)
 	}
 	f.commit.Release()
 	f.commit, f.areWritesApplied, f.Request.Commit.Body = nil, err == nil, nil
