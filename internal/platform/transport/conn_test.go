@@ -316,3 +316,22 @@ func BenchmarkUnixRoundTrip(b *testing.B) {
 		requireNoError(b, err)
 	}
 }
+
+func TestPausedClientMayFinishWritingBeforeItReads(t *testing.T) {
+	loop := startLoop(t, nil, DefaultLimits())
+	const requestCount, requestBytes, replyBytes = 8, 120_000, 3 << 20
+	path := startUnixListener(t, Route{loop, func(accepted event.Conn, _ event.Peer) event.Handler {
+		return responder{newRecorder(), func(frame []byte) { accepted.Send(bytes.Repeat(frame[len(frame)-1:], replyBytes)) }}
+	}})
+	stream := dialStream(t, "unix", path)
+	for index := range byte(requestCount) {
+		writeBytes(t, stream, encodeFrame(bytes.Repeat([]byte{index}, requestBytes)))
+	}
+	reader := wire.NewFrameReader(stream)
+	for index := range byte(requestCount) {
+		if reply, err := reader.ReadFrame(); err != nil || reply[0] != index {
+			t.Fatalf("reply %d starts with %.1x and has error %v", index, reply, err)
+		}
+	}
+	waitUntil(t, loop, "the buffers are released", func() bool { return loop.heldBytes == 0 })
+}

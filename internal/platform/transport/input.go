@@ -42,10 +42,11 @@ type input struct {
 	// pooled backs pending, if that came from inputPool.
 	pooled *[]byte
 
-	heldBytes     int // the memory of pending, except while it is being delivered
-	chargedBytes  int // held in the loop's inputBudget
-	progressBytes int // len(pending) when stallTimer was last reset
-	stallTimer    event.Timer
+	readAheadBytes int // the part of Loop.heldBytes that is in the socket's readAhead
+	heldBytes      int // the memory of pending, except while it is being delivered
+	chargedBytes   int // held in the loop's inputBudget
+	progressBytes  int // len(pending) when stallTimer was last reset
+	stallTimer     event.Timer
 
 	// background is nil unless large frames are paced.
 	background *event.BackgroundQueue
@@ -129,7 +130,7 @@ func (c *conn) readFrames() (needsTurn bool) {
 		return false
 	}
 	if in.isPaused || in.isBlocked {
-		return false
+		return c.readAhead()
 	}
 	data, pendingBytes := in.pending, len(in.pending)
 	if frame, _, err := wire.CutFrame(data); frame == nil && err == nil && in.err == nil {
@@ -160,7 +161,7 @@ func (c *conn) readFrames() (needsTurn bool) {
 		c.reportClose(err)
 		return false
 	}
-	return !in.isPaused && !in.isBlocked && (!isStarved || c.socket.mayHaveInput)
+	return !in.isBlocked && (!isStarved || c.socket.mayHaveInput)
 }
 
 // receiveBytes returns the incomplete frame in pending, followed by whatever the socket and the budget allow.
@@ -210,6 +211,7 @@ func (c *conn) receiveBytes() []byte {
 	}
 	var byteCount int
 	byteCount, in.err = c.socket.readPlaintext(buffer[received:])
+	c.countReadAhead()
 	return buffer[:received+byteCount]
 }
 
@@ -265,6 +267,10 @@ func (c *conn) dropInput() {
 		c.loop.inputBudget.removeConn(c)
 	}
 	c.stopStallTimer()
+	if c.isClosed && c.socket != nil {
+		c.socket.readAhead, c.socket.readAheadBytes = nil, 0
+		c.countReadAhead()
+	}
 }
 
 func (c *conn) restartStallTimer() {

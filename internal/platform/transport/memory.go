@@ -39,7 +39,9 @@ func (c *conn) popChunk() *chunk {
 	return next
 }
 
-func (c *conn) countBufferBytes() int { return c.outputBytes + c.sentSharedBytes + c.input.heldBytes }
+func (c *conn) countBufferBytes() int {
+	return c.outputBytes + c.sentSharedBytes + c.input.heldBytes + c.input.readAheadBytes
+}
 
 // GetMemoryBudget returns the memory budget that counts the loop's input and output.
 func (l *Loop) GetMemoryBudget() *budget.MemoryBudget { return l.memory }

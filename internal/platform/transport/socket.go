@@ -42,7 +42,10 @@ type socket struct {
 	// A short read has drained the kernel's buffer, and the next input is a new edge, so no
 	// read has to fail with EAGAIN. After a hangup there is no further edge, and reads go on.
 	isReadable, hasHangup bool
-	mayHaveInput          bool // isReadable, or input may be buffered in tls
+	mayHaveInput          bool // isReadable, or input may be buffered in tls or readAhead
+	// readAhead holds what a paused connection has taken from the kernel, in order. readAheadBytes is its total size.
+	readAhead      [][]byte
+	readAheadBytes int
 
 	unwritten      *chunk // the staged chunk, encrypted
 	writtenBytes   int    // of unwritten
@@ -123,8 +126,15 @@ func controlStream(stream streamConn, control func(descriptor int) error) error 
 // errWouldBlock is a temporary net.Error, after which a tls.Conn can be read again.
 var errWouldBlock error = unix.EAGAIN
 
-// readStream reads the kernel's buffer. It returns errWouldBlock instead of 0 bytes.
+// readStream reads readAhead, and then the kernel's buffer. It returns errWouldBlock instead of 0 bytes.
 func (s *socket) readStream(buffer []byte) (int, error) {
+	if len(s.readAhead) > 0 {
+		return s.takeReadAhead(buffer), nil
+	}
+	return s.readKernel(buffer)
+}
+
+func (s *socket) readKernel(buffer []byte) (int, error) {
 	if !s.isReadable {
 		return 0, errWouldBlock
 	}
