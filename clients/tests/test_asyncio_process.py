@@ -40,9 +40,25 @@ atexit.register(lambda: print(asyncio.run(session.add(sys.argv[1], 1))))
 session = asyncio.run(rootcast.asyncio.connect()).new_session()
 """
 
+INHERITING_PROGRAM = """
+import asyncio, os, signal, sys, warnings
+import rootcast.asyncio
+
+warnings.simplefilter("ignore")
+loop = asyncio.new_event_loop()
+session = loop.run_until_complete(rootcast.asyncio.connect()).new_session()
+if os.fork() == 0:
+    signal.alarm(30)
+    print(loop.run_until_complete(session.add(sys.argv[1], 1)), flush=True)
+    os._exit(0)
+os.wait()
+"""
+
 
 @pytest.mark.parametrize(
-    ("program", "expected"), [(FORKING_PROGRAM, ""), (EXITING_PROGRAM, "1\n")], ids=["fork", "exit"]
+    ("program", "expected"),
+    [(FORKING_PROGRAM, ""), (EXITING_PROGRAM, "1\n"), (INHERITING_PROGRAM, "1\n")],
+    ids=["fork", "exit", "inherited loop"],
 )
 def test_calls_continue(cluster: Cluster, key: str, program: str, expected: str) -> None:
     with start_process(sys.executable, "-c", program, key, endpoint=cluster.endpoints[0]) as process:

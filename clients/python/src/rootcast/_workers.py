@@ -26,7 +26,7 @@ class _Notifier:
     """
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self._loop = loop  # This keeps its id, the key in _notifiers, from being reused.
+        self._loop = loop  # This keeps its id, which is part of the key in _notifiers, from being reused.
         self._process_id = os.getpid()
         self._events: deque[asyncio.Event] = deque()
         self._descriptor = os.eventfd(0)
@@ -45,11 +45,13 @@ class _Notifier:
             self._events.popleft().set()
 
 
-_notifiers: "weakref.WeakValueDictionary[int, _Notifier]" = weakref.WeakValueDictionary()
+# By process ID and the id of the loop. A forked child that runs its parent's loop needs an eventfd of its own.
+_notifiers: "weakref.WeakValueDictionary[tuple[int, int], _Notifier]" = weakref.WeakValueDictionary()
 
 
 def _get_notifier(loop: asyncio.AbstractEventLoop) -> _Notifier:
-    return _notifiers.get(id(loop)) or _notifiers.setdefault(id(loop), _Notifier(loop))
+    key = os.getpid(), id(loop)
+    return _notifiers.get(key) or _notifiers.setdefault(key, _Notifier(loop))
 
 
 def _finalize_on_collection(owner: object, function: Callable[..., object], argument: object) -> Callable[[], object]:
