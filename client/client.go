@@ -20,7 +20,7 @@ import (
 // watchPollTimeout is about how often an idle watch repeats its request.
 const watchPollTimeout = 30 * time.Second
 
-// Client multiplexes sessions on at most two connections to each endpoint. It is safe for concurrent use.
+// Client multiplexes sessions on at most three connections to each endpoint. It is safe for concurrent use.
 type Client struct {
 	endpoints []*endpoint
 	core      clientcore.Client
@@ -31,6 +31,7 @@ type Client struct {
 	barrierCount               atomic.Int32
 	commitLimiter, readLimiter callLimiter
 	renewals                   renewalSchedule
+	contenders                 contenderSet
 }
 
 // Dial connects to the first of endpoints that answers. An endpoint is the path
@@ -55,16 +56,20 @@ func DialAsUser(ctx context.Context, uid uint32, endpoints ...string) (*Client, 
 			return nil, kv.Errorf(kv.CodeInvalidArgument,
 				"endpoint %q has %d bytes: expected a Unix socket path of 1 to %d bytes", path, len(path), maxSocketPathBytes)
 		}
-		newEndpoint := func(largeCommitEndpoint *endpoint) *endpoint {
-			return &endpoint{client: client, index: int32(index), path: path, user: uid, hasFallback: len(endpoints) > 1, largeCommitEndpoint: largeCommitEndpoint}
+		newEndpoint := func() *endpoint {
+			return &endpoint{client: client, index: int32(index), path: path, user: uid, hasFallback: len(endpoints) > 1}
 		}
-		client.endpoints = append(client.endpoints, newEndpoint(newEndpoint(nil)))
+		added := newEndpoint()
+		added.largeCommitEndpoint, added.renewalEndpoint = newEndpoint(), newEndpoint()
+		added.renewalEndpoint.isForRenewals = true
+		client.endpoints = append(client.endpoints, added)
 	}
 	if token, err := ParseToken(os.Getenv("ROOTCAST_LEASE")); err == nil {
 		client.core.InheritedLease = token
 	}
 	_, _ = rand.Read(client.core.ID[:]) // never fails
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
+	client.contenders.closing, client.contenders.startClosing = context.WithCancel(client.lifetime)
 	client.core.Environment = &environment{endpoints: client.endpoints, lifetime: client.lifetime}
 	if err := client.core.RunAttempts(ctx, 0, func(*clientcore.Connection, time.Duration) error { return nil }); err != nil {
 		client.cancel()
@@ -75,10 +80,14 @@ func DialAsUser(ctx context.Context, uid uint32, endpoints ...string) (*Client, 
 
 // Close closes the connections. Calls in progress and later calls fail with
 // ErrClosed, or with ErrOutcomeUnknown for a commit that was already sent.
+//
+// It first waits until unfinished or failed calls of Lock and Unlock have deleted their keys: for
+// at most 1 s, or the TTL of a resumed lease, which another process may keep alive, up to 30 s.
 func (c *Client) Close() error {
+	c.contenders.drain()
 	c.cancel()
 	for _, endpoint := range c.endpoints {
-		for _, connection := range []*connection{endpoint.current.Load(), endpoint.largeCommitEndpoint.current.Load()} {
+		for _, connection := range []*connection{endpoint.current.Load(), endpoint.largeCommitEndpoint.current.Load(), endpoint.renewalEndpoint.current.Load()} {
 			if connection != nil {
 				connection.Close(ErrClosed)
 			}

@@ -104,6 +104,7 @@ func (s *Session) ResumeLease(ctx context.Context, id LeaseID) (*Lease, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.client.contenders.recordResumedLease(renewal.TTL)
 	return s.startLease(id, renewal.TTL, origin.Convert(renewal.SentAt)), nil
 }
 

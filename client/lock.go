@@ -1,21 +1,28 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/client/retry"
 	"holloway.example/rootcast/internal/model/kv"
 )
+
+// removalWaitTimeout is how long a failed Lock waits for the removal of its key, in case the program exits without Client.Close.
+const removalWaitTimeout = 200 * time.Millisecond
 
 // Lock is a held lock. It is safe for concurrent use.
 //
 // Each contender has a sequential key under its lease, and the least key holds the lock.
 type Lock struct {
 	session     *Session
-	lease       *Lease
 	prefix, key string
 	version     uint64
 }
@@ -24,75 +31,107 @@ type Lock struct {
 // Contenders get it in the order of their calls' commits, and the session then reads all that earlier holders wrote.
 // The lock's keys are under name + "/". It is not reentrant.
 //
-// If ctx ends first, the error is retryable, and the caller leaves the queue in the background.
-// If the lease ends first, the error is that of Lease.Err.
+// If ctx ends first, the error is retryable. If the lease ends first, the error is that of Lease.Err.
+// After any error the client removes the caller's key, in the background if that takes more than 200 ms.
 func (s *Session) Lock(ctx context.Context, name string, lease *Lease) (*Lock, error) {
 	if lease == nil {
 		return nil, kv.Errorf(kv.CodeInvalidArgument, "lease of lock %.128q is nil", name)
 	}
-	lock := &Lock{session: s, lease: lease, prefix: strings.TrimSuffix(name, "/") + "/"}
+	lock := &Lock{session: s, prefix: strings.TrimSuffix(name, "/") + "/"}
 	if err := errors.Join(kv.ValidateKey(name), kv.ValidatePrefix(lock.prefix), lease.Err()); err != nil {
 		return nil, err
 	}
-	// The commit outlasts ctx, because a key whose name the caller never learns would hold the lock for the life of the lease.
-	enqueued := make(chan error, 1)
-	go func() { enqueued <- lock.enqueue() }()
+	put := PutSequentialOperation(lock.prefix, []byte(kv.LockMarker + rand.Text())[:kv.LockValueBytes])
+	put.Lease = lease.id
+	commit, err := s.core.NewCommit(Txn{Operations: []Operation{put}})
+	if err != nil {
+		return nil, err
+	}
+	contenders := &s.client.contenders
+	if !contenders.addContender() {
+		return nil, ErrClosed
+	}
 	waiting, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(lease.lifetime, cancel)()
-	select {
-	case err := <-enqueued:
-		if err != nil {
-			return nil, lock.explainFailure(ctx, err)
-		}
-	case <-waiting.Done():
-		go func() {
-			if <-enqueued == nil {
-				lock.dequeue()
-			}
-		}()
-		return nil, lock.explainFailure(ctx, waiting.Err())
+	defer context.AfterFunc(contenders.closing, cancel)()
+	if err = lock.enqueue(waiting, commit); err == nil {
+		err = cmp.Or(s.core.WaitForLockTurn(waiting, lock.prefix, lock.key), lease.Err())
 	}
-	if err := cmp.Or(s.core.WaitForLockTurn(waiting, lock.prefix, lock.key), lease.Err()); err != nil {
-		go lock.dequeue()
-		return nil, lock.explainFailure(ctx, err)
+	if err == nil || lock.key == "" && !errors.Is(err, ErrOutcomeUnknown) {
+		commit.Release()
+		contenders.removeContender()
+	} else {
+		select {
+		case <-lock.startRemoval(commit):
+		case <-time.After(removalWaitTimeout):
+		}
+	}
+	if err != nil {
+		return nil, lock.explainFailure(ctx, lease, err)
 	}
 	return lock, nil
 }
 
-// enqueue ends the lease if the lock may have a key that nobody can delete.
-func (l *Lock) enqueue() error {
-	put := PutSequentialOperation(l.prefix, nil)
-	put.Lease = l.lease.id
-	result, err := l.session.Commit(l.session.client.lifetime, Txn{Operations: []Operation{put}})
+// enqueue can be repeated after ErrOutcomeUnknown, since commit applies at most once.
+func (l *Lock) enqueue(ctx context.Context, commit *clientcore.Commit) error {
+	result, err := l.session.client.runCommit(ctx, commit)
 	if err == nil {
 		l.key, l.version = result.Results[0].Key, result.Token.Version
-	} else if errors.Is(err, ErrOutcomeUnknown) {
-		l.abandonLease(err)
 	}
 	return err
 }
 
-// dequeue deletes the key, or ends the lease if it cannot.
-func (l *Lock) dequeue() {
-	if _, err := l.session.Delete(l.session.client.lifetime, l.key); err != nil {
-		l.abandonLease(err)
+// startRemoval takes over a count of contenderSet, and deletes the key that commit may have put. commit may be nil if key is set.
+// Only the end of the client or of the store stops it: the lease may be resumed, or renewed by another process.
+func (l *Lock) startRemoval(commit *clientcore.Commit) (done <-chan struct{}) {
+	client, finished := l.session.client, make(chan struct{})
+	go func() {
+		defer close(finished)
+		defer client.contenders.removeContender()
+		for {
+			// A user whose grant returns in time still has the key.
+			err := l.removeKey(client.lifetime, commit)
+			if err == nil || errors.Is(err, ErrWrongStore) || !client.core.Sleep(client.contenders.closing, retry.LockRemovalInterval) {
+				return
+			}
+		}
+	}()
+	return finished
+}
+
+func (l *Lock) removeKey(ctx context.Context, commit *clientcore.Commit) error {
+	if l.key == "" && errors.Is(l.enqueue(ctx, commit), ErrOutcomeUnknown) {
+		// The store has evicted the commit's record, and so applies no further attempt.
+		for entry, err := range l.session.List(ctx, l.prefix, Latest(), OneLevel()) {
+			if err != nil {
+				return err
+			}
+			if bytes.Equal(entry.Value, commit.Body.Txn.Operations[0].Value) {
+				l.key = entry.Key
+			}
+		}
 	}
+	if l.key == "" {
+		return nil
+	}
+	_, err := l.session.Delete(ctx, l.key)
+	return err
 }
 
-func (l *Lock) abandonLease(cause error) {
-	l.lease.end(fmt.Errorf("%w: lease %d is no longer renewed, so that its key under lock %.128q expires: %s",
-		ErrLeaseUnconfirmed, l.lease.id, l.prefix, cause.Error()))
-}
-
-func (l *Lock) explainFailure(ctx context.Context, err error) error {
-	if leaseErr := l.lease.Err(); leaseErr != nil {
+func (l *Lock) explainFailure(ctx context.Context, lease *Lease, err error) error {
+	switch leaseErr := lease.Err(); {
+	case leaseErr != nil:
 		return leaseErr
-	}
-	if ctx.Err() != nil {
+	case l.session.client.contenders.closing.Err() != nil:
+		return ErrClosed
+	case ctx.Err() != nil:
 		return fmt.Errorf("%w: lock %.128q was not acquired: %w", ErrNotFresh, l.prefix, ctx.Err())
+	case errors.Is(err, ErrOutcomeUnknown):
+		return fmt.Errorf("%w: lock %.128q was not acquired: %s", ErrUnavailable, l.prefix, err.Error())
+	default:
+		return err
 	}
-	return err
 }
 
 // Key returns the key that exists while the lock is held.
@@ -108,9 +147,15 @@ func (l *Lock) IfHeld() Condition { return IfVersion(l.key, l.version) }
 // Unlock releases the lock, and returns the token of that commit. It succeeds for a lock that is no longer held.
 // After an error the release continues in the background.
 func (l *Lock) Unlock(ctx context.Context) (Token, error) {
+	contenders := &l.session.client.contenders
+	if !contenders.addContender() {
+		return Token{}, ErrClosed
+	}
 	token, err := l.session.Delete(ctx, l.key)
-	if err != nil {
-		go l.dequeue()
+	if err == nil {
+		contenders.removeContender()
+	} else {
+		l.startRemoval(nil)
 	}
 	return token, err
 }

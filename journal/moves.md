@@ -50,8 +50,7 @@ Reusing the scanned items and sizing the write set first, together, took a move 
 ## Locks
 
 The least sequential key holds the lock, and each contender watches its predecessor. A new contender lists the queue once, which delays no handover. One that wakes reads two keys.
-A reverse range would make the first step logarithmic too. In Go, the commit that adds a key outlives the call's context: otherwise a timeout could leave a key
-of unknown name under a live lease, which would hold the lock forever. C has no background task, so it gives that commit 2 s, and then stops renewing the lease.
+A reverse range would make the first step logarithmic too. [abandoned-contenders.md](abandoned-contenders.md) describes how a failed call leaves the queue.
 
 ## Logs
 

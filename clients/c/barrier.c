@@ -11,6 +11,9 @@ struct barrier {
   struct round_call *round_call;
   round_access access;
   bool is_resolved; // the call's result is the round's outcome
+  // A call from the should_cancel of another, as from a Python signal handler, cannot wait for that one. It shares its arrival.
+  struct barrier *interrupted_call;
+  bool is_ended_by_nested_call;
   rootcast_bytes name, printed_name;
   int rank, size;
   // These are a joined_round, and the ticket of a call that resumes none.
@@ -27,7 +30,14 @@ struct barrier {
 
 static void try_acquire_round(struct barrier *barrier) {
   struct joined_round joined = {0};
-  barrier->access = acquire_round(barrier->round_call, &joined);
+  barrier->access = acquire_round(barrier->round_call, barrier, &joined);
+  struct barrier *outer = barrier->access == ROUND_BUSY ? find_interrupted_acquirer(barrier->round_call) : NULL;
+  // Without a position, the outer call could still arrive in a later round.
+  if (outer && outer->ticket != 0 && !outer->is_since) {
+    barrier->access = ROUND_ACQUIRED;
+    barrier->interrupted_call = outer;
+    joined = (struct joined_round){outer->position, outer->ticket, false};
+  }
   barrier->position = joined.position;
   barrier->ticket = joined.ticket;
   barrier->is_since = joined.is_since;
@@ -245,9 +255,12 @@ static void reset_barrier(struct barrier *barrier, struct call *call, struct rou
 
 // Passes the state of the round to the session. Returns the round's outcome if the call has one, or else the status of result.
 static rootcast_status finish_barrier(const struct barrier *barrier, struct round_outcome result) {
+  struct barrier *outer = barrier->interrupted_call;
+  if (barrier->is_ended_by_nested_call || (outer && outer->is_ended_by_nested_call)) return read_outcome(barrier->round_call);
   if (barrier->is_resolved) {
     end_round(barrier->round_call, result);
-  } else if (barrier->access == ROUND_ACQUIRED) {
+    if (outer) outer->is_ended_by_nested_call = true;
+  } else if (barrier->access == ROUND_ACQUIRED && !outer) {
     release_round(barrier->round_call, (struct joined_round){barrier->position, barrier->ticket, barrier->is_since});
   }
   return barrier->is_resolved || result.status == ROOTCAST_OK ? read_outcome(barrier->round_call) : result.status;

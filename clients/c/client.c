@@ -51,6 +51,7 @@ rootcast_status rootcast_dial(const char *endpoints, const rootcast_options *opt
 
 void rootcast_close_client(rootcast_client *client) {
   if (!client) return;
+  if (!client->is_closed) drain_contenders(client);
   client->is_closed = true;
   for (size_t index = 0; index < client->endpoint_count; index++) {
     close_idle_connections(&client->endpoints[index]);
@@ -60,5 +61,6 @@ void rootcast_close_client(rootcast_client *client) {
 
 void rootcast_free_client(rootcast_client *client) {
   rootcast_close_client(client);
+  if (client) join_removals(client);
   free(client);
 }

@@ -235,8 +235,9 @@ static void send_commit(struct request *request, struct commit *commit) {
   if (merge_group != 0 && commit->is_uncertain && !commit->has_outcome) resume_fence_arrival(commit->barrier);
 }
 
-static rootcast_status run_attempts(struct call *call, struct commit commit, rootcast_token *token) {
-  rootcast_txn txn = commit.txn;
+// An attempt may follow that of an earlier call, whose outcome was unknown. The caller frees the body.
+static rootcast_status continue_attempts(struct call *call, struct commit *commit, rootcast_token *token) {
+  rootcast_txn txn = commit->txn;
   for (size_t index = 0; index < txn.operation_count; index++) {
     if (txn.operations[index].lease_id != 0) RETURN_IF_ERROR(bind_lease_store(call->session, txn.operations[index].lease_id));
   }
@@ -245,24 +246,37 @@ static rootcast_status run_attempts(struct call *call, struct commit commit, roo
   int64_t start_time = read_clock(), deadline = call->deadline;
   while (start_attempt(&request)) {
     call->deadline = deadline;
-    send_commit(&request, &commit);
-    if (commit.body_store == 0 && request.status != ROOTCAST_OVERLOADED)
-      send_commit(&request, &commit); // the connection now has a recent log index
-    if (!commit.is_uncertain) {
+    send_commit(&request, commit);
+    if (commit->body_store == 0 && request.status != ROOTCAST_OVERLOADED)
+      send_commit(&request, commit); // the connection now has a recent log index
+    if (!commit->is_uncertain) {
       // An attempt that the deadline interrupts turns "not applied" into "unknown". So the next one needs time to be refused.
       int64_t now = read_clock(), margin = MIN((now - start_time) / 2, MAX_REFUSAL_MARGIN);
       call->deadline -= MIN(2 * (now - request.start_time) + margin, MAX_REFUSAL_RESERVE);
     }
   }
   call->deadline = deadline;
-  free(commit.body.data);
-  if (!commit.has_outcome || commit.outcome != ROOTCAST_OK) free_keys(&commit);
-  if (commit.has_outcome) {
-    if (token && commit.outcome == ROOTCAST_OK) *token = request.token;
-    return commit.outcome;
+  if (!commit->has_outcome || commit->outcome != ROOTCAST_OK) free_keys(commit);
+  if (commit->has_outcome) {
+    if (token && commit->outcome == ROOTCAST_OK) *token = request.token;
+    return commit->outcome;
   }
-  if (!commit.is_uncertain) return request.status;
+  if (!commit->is_uncertain) return request.status;
   return set_error(ROOTCAST_OUTCOME_UNKNOWN, "the commit was applied once or not at all; last error: %s", last_error.message);
+}
+
+static rootcast_status run_attempts(struct call *call, struct commit commit, rootcast_token *token) {
+  rootcast_status status = continue_attempts(call, &commit, token);
+  free(commit.body.data);
+  return status;
+}
+
+rootcast_status run_repeatable_commit(struct call *call, rootcast_txn txn, struct sent_commit *sent, rootcast_result *keys) {
+  struct commit commit = {
+      .txn = txn, .keys = keys, .body = sent->body, .body_store = sent->store, .is_uncertain = sent->store != 0};
+  rootcast_status status = explain_refusal(continue_attempts(call, &commit, NULL));
+  *sent = (struct sent_commit){commit.body, status == ROOTCAST_OUTCOME_UNKNOWN ? commit.body_store : 0};
+  return status;
 }
 
 rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums) {

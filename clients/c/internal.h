@@ -43,6 +43,8 @@ void fill_random(void *memory, size_t size);
 // Returns a random number in [0, limit).
 int64_t draw_below(int64_t limit);
 int64_t read_clock(void);
+// Returns the result of pthread_create. The thread takes none of the program's signals.
+int start_thread(pthread_t *thread, void *(*run)(void *), void *argument);
 // Only for the deadline of a condition variable.
 int64_t read_monotonic_clock(void);
 struct timespec convert_to_timespec(int64_t time);
@@ -133,6 +135,12 @@ void interrupt_connections(const struct endpoint *endpoint);
 
 struct rootcast_client {
   atomic_bool is_closed;
+  atomic_bool is_closing;      // set before is_closed, while contenders are drained
+  _Atomic int64_t resumed_ttl; // the longest of a lease that a session has resumed
+  // Guarded by state_mutex. removal_thread deletes abandoned contenders while is_removing, and is joinable in removal_process.
+  pthread_t removal_thread;
+  pid_t removal_process;
+  bool is_removing;
   atomic_size_t preferred_index; // the last endpoint on which a failover succeeded
   // The store of the first lease that a session was granted or resumed, and whether a later one was in another.
   _Atomic uint64_t grant_store;
@@ -170,9 +178,13 @@ struct joined_round {
 
 typedef enum { ROUND_BUSY, ROUND_ACQUIRED, ROUND_ENDED } round_access;
 
+struct barrier;
+
 void free_rounds(rootcast_session *session);
 // With ROUND_ACQUIRED it sets joined, and release_round or end_round must follow.
-round_access acquire_round(const struct round_call *call, struct joined_round *joined);
+round_access acquire_round(const struct round_call *call, struct barrier *acquirer, struct joined_round *joined);
+// Returns the acquirer of a barrier's round if this thread is running its should_cancel, and otherwise NULL.
+struct barrier *find_interrupted_acquirer(const struct round_call *call);
 void release_round(const struct round_call *call, struct joined_round joined);
 // Takes the values of outcome, and copies last_error if it is a failure.
 void end_round(const struct round_call *call, struct round_outcome outcome);
@@ -269,9 +281,16 @@ rootcast_status check_ttl(int64_t ttl_ms, int64_t min_ttl_ms);
 rootcast_status check_txn(rootcast_txn txn);
 rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums);
 
-// barrier.c, for the writes of a fence.
+// The encoding of a commit, whose owner frees body. store is zero unless the commit's outcome is unknown.
+struct sent_commit {
+  struct buffer body;
+  uint64_t store;
+};
 
-struct barrier;
+// Commits a valid txn at most once across all calls with sent, which starts as zero. keys is as in rootcast_commit_with_keys.
+rootcast_status run_repeatable_commit(struct call *call, rootcast_txn txn, struct sent_commit *sent, rootcast_result *keys);
+
+// barrier.c, for the writes of a fence.
 
 // Returns the wire.ComputeMergeGroup of the barrier, or zero if its arrival cannot travel with a commit on connection.
 uint64_t compute_merge_group(const struct barrier *barrier, const struct connection *connection);
@@ -292,10 +311,43 @@ int64_t take_transfer(struct decoder *reply, rootcast_bytes destination, uint64_
 // Fills the element of keys of each sequential put, which has only its snapshot set.
 void generate_sequential_keys(rootcast_txn txn, rootcast_result *keys);
 
-// lease.c
+// contender.c
 
-// Stops the renewals of a lease that may have a key which nobody can delete. last_error is the cause.
-void abandon_lease(rootcast_lease *lease);
+// A key of a lock that no caller holds. A call owns it until abandon_contender, and its client's removal thread afterwards.
+struct contender {
+  TAILQ_ENTRY(contender) process_link;
+  pid_t process;
+  rootcast_client *client;
+  bool is_abandoned;
+  bool is_drained; // the client is closing, and deletes the key without the call
+  int64_t retry_time;
+  // key is empty until the commit that puts it has succeeded. enqueue_contender sets token to that commit's.
+  rootcast_bytes key;
+  rootcast_token token;
+  // These repeat that commit.
+  rootcast_bytes prefix;
+  uint64_t lease_id;
+  char value[LOCK_VALUE_BYTES + 1];
+  struct sent_commit commit;
+};
+
+// Copies key. finish_contender or abandon_contender must follow.
+struct contender *create_contender(rootcast_session *session, rootcast_bytes key);
+// These give a contender without a key its key.
+void prepare_contender(struct contender *contender, rootcast_bytes prefix, uint64_t lease_id);
+rootcast_status enqueue_contender(struct call *call, struct contender *contender);
+// Deletes the key that enqueue_contender may have put.
+rootcast_status remove_contender_key(struct call *call, struct contender *contender);
+// Frees a contender whose key is held or deleted. Returns false if a closing client deletes the key.
+bool finish_contender(struct contender *contender);
+// Has the key deleted in the background.
+void abandon_contender(struct contender *contender, const rootcast_session *session);
+// Ends each wait for a lock, and waits for a limited time until the keys are deleted.
+void drain_contenders(rootcast_client *client);
+// Follows rootcast_close_client.
+void join_removals(rootcast_client *client);
+
+// lease.c
 
 // Must succeed before session sends lease_id, which a forced recovery or a bootstrap reuses.
 rootcast_status bind_lease_store(rootcast_session *session, uint64_t lease_id);

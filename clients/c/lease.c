@@ -1,8 +1,6 @@
 // Leases, and the threads that renew them.
 #include "internal.h"
 
-#include <signal.h>
-
 // A condition variable's timeout omits a suspension of the machine. This bounds how late a renewal starts after one.
 #define MAX_SLEEP SECOND
 
@@ -78,16 +76,6 @@ static void update_status(rootcast_lease *lease, rootcast_status status) {
   if (status != ROOTCAST_OK) strcpy(lease->message, last_error.message);
 }
 
-void abandon_lease(rootcast_lease *lease) {
-  if (rootcast_check_lease(lease) != ROOTCAST_OK) return;
-  pthread_mutex_lock(&state_mutex);
-  update_status(lease, set_error(ROOTCAST_LEASE_UNCONFIRMED,
-                                 "lease %" PRIu64 " is no longer renewed, so that its key of a lock expires: %s", lease->id,
-                                 last_error.message));
-  pthread_cond_signal(&lease->stop_condition);
-  pthread_mutex_unlock(&state_mutex);
-}
-
 static bool is_lease_stopped(void *lease) { return ((rootcast_lease *)lease)->is_stopped; }
 
 // Returns false once the lease has failed. The caller holds state_mutex.
@@ -128,12 +116,7 @@ static rootcast_status start_lease(rootcast_session *session, uint64_t id, struc
   pthread_condattr_setclock(&attributes, CLOCK_MONOTONIC);
   pthread_cond_init(&created->stop_condition, &attributes);
   pthread_condattr_destroy(&attributes);
-  // The thread inherits a full signal mask, so that it takes none of the program's signals.
-  sigset_t all_signals, previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  int cause = pthread_create(&created->thread, NULL, run_renewals, created);
-  pthread_sigmask(SIG_SETMASK, &previous_signals, NULL);
+  int cause = start_thread(&created->thread, run_renewals, created);
   if (cause != 0) {
     free(created);
     return set_error(ROOTCAST_OVERLOADED, "start the thread that renews lease %" PRIu64 ": %s", id, strerror(cause));
@@ -174,6 +157,7 @@ rootcast_status rootcast_resume_lease(rootcast_session *session, uint64_t lease_
   RETURN_IF_ERROR(bind_lease_store(session, lease_id));
   RETURN_IF_ERROR(renew_lease(&call, lease_id, &renewal));
   record_lease(session, lease_id);
+  if (renewal.ttl > session->client->resumed_ttl) session->client->resumed_ttl = renewal.ttl;
   return start_lease(session, lease_id, renewal, lease);
 }
 

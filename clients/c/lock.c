@@ -1,32 +1,31 @@
 // Locks, by the rules of client/lock.go: each contender has a sequential key under its lease, and the least key holds the lock.
 #include "internal.h"
 
-// The commits that add and remove a contender get this long, whatever the call's timeout.
-#define MIN_COMMIT_TIMEOUT_MS 2000
+// A failed call spends this long on the deletion of its key, which then continues in the background.
+#define REMOVAL_WAIT_TIMEOUT (2 * SECOND)
 
-struct contender {
+struct lock_call {
   struct call call;
   rootcast_options options; // the caller's
   rootcast_lease *lease;
-  rootcast_bytes prefix, key;
-  int64_t cancelable_time; // of the commit that adds the key
+  struct contender *contender;
 };
 
+// Fails if the call can no longer return a held lock.
+static rootcast_status check_lock_call(const struct lock_call *lock_call) {
+  if (lock_call->call.session->client->is_closing) return set_error(ROOTCAST_CLOSED, "the client was closed");
+  return rootcast_check_lease(lock_call->lease);
+}
+
 static bool should_stop_waiting(void *context) {
-  const struct contender *contender = context;
-  return rootcast_check_lease(contender->lease) != ROOTCAST_OK ||
-         (contender->options.should_cancel && contender->options.should_cancel(contender->options.context));
+  const struct lock_call *lock_call = context;
+  return check_lock_call(lock_call) != ROOTCAST_OK ||
+         (lock_call->options.should_cancel && lock_call->options.should_cancel(lock_call->options.context));
 }
 
-// An interrupted commit has an unknown outcome, which costs the lease. So a cancellation first lets it finish.
-static bool should_stop_committing(void *context) {
-  const struct contender *contender = context;
-  return read_clock() >= contender->cancelable_time && should_stop_waiting(context);
-}
-
-static rootcast_options limit_options(const struct contender *contender, int64_t min_timeout_ms) {
-  rootcast_options options = contender->call.options;
-  options.timeout_ms = MAX((contender->call.deadline - read_clock()) / MILLISECOND, min_timeout_ms);
+static rootcast_options limit_options(const struct call *call) {
+  rootcast_options options = call->options;
+  options.timeout_ms = MAX((call->deadline - read_clock()) / MILLISECOND, 1);
   return options;
 }
 
@@ -37,14 +36,14 @@ static bool is_contender_key(const struct contender *contender, rootcast_bytes k
 
 // Sets predecessor, whose data the caller frees, to the key before the contender's. It stays empty for the holder.
 // The listing starts at the contender's key, so that one snapshot also shows that key.
-static rootcast_status find_predecessor(struct contender *contender, rootcast_bytes *predecessor) {
+static rootcast_status find_predecessor(const struct call *call, const struct contender *contender, rootcast_bytes *predecessor) {
   char end[MAX_KEY_BYTES + 1];
   *(char *)mempcpy(end, contender->key.data, contender->key.size) = 0;
   // Only the keys of other locks make the second listing, which has no limit, necessary.
   for (rootcast_range range = {.end = {end, contender->key.size + 1}, .limit = 2};; range.limit = 0) {
-    rootcast_options options = limit_options(contender, 1);
+    rootcast_options options = limit_options(call);
     rootcast_result queue;
-    RETURN_IF_ERROR(rootcast_list_range(contender->call.session, contender->prefix, range,
+    RETURN_IF_ERROR(rootcast_list_range(call->session, contender->prefix, range,
                                         ROOTCAST_REVERSE | ROOTCAST_ONE_LEVEL | ROOTCAST_KEYS_ONLY, &options, &queue));
     bool is_present = queue.entry_count > 0 && compare_bytes(queue.entries[0].key, contender->key) == 0;
     for (size_t index = 1; is_present && index < queue.entry_count && predecessor->size == 0; index++) {
@@ -59,11 +58,11 @@ static rootcast_status find_predecessor(struct contender *contender, rootcast_by
   }
 }
 
-static rootcast_status wait_for_absence(const struct contender *contender, rootcast_bytes key) {
+static rootcast_status wait_for_absence(const struct call *call, rootcast_bytes key) {
   rootcast_watch *watch = NULL;
-  rootcast_status status = rootcast_open_watch(contender->call.session, key, false, NULL, &watch);
+  rootcast_status status = rootcast_open_watch(call->session, key, false, NULL, &watch);
   for (bool is_present = true; status == ROOTCAST_OK && is_present;) {
-    rootcast_options options = limit_options(contender, 1);
+    rootcast_options options = limit_options(call);
     rootcast_result batch;
     status = rootcast_read_watch(watch, &options, &batch);
     is_present = batch.entry_count > 0 && batch.entries[0].modified_version != 0;
@@ -73,26 +72,33 @@ static rootcast_status wait_for_absence(const struct contender *contender, rootc
   return status;
 }
 
-static rootcast_status wait_for_turn(struct contender *contender) {
+static rootcast_status wait_for_turn(const struct lock_call *lock_call) {
   for (;;) {
     rootcast_bytes predecessor = {0};
-    RETURN_IF_ERROR(find_predecessor(contender, &predecessor));
-    if (predecessor.size == 0) return rootcast_check_lease(contender->lease);
-    rootcast_status status = wait_for_absence(contender, predecessor);
+    RETURN_IF_ERROR(find_predecessor(&lock_call->call, lock_call->contender, &predecessor));
+    if (predecessor.size == 0) return check_lock_call(lock_call);
+    rootcast_status status = wait_for_absence(&lock_call->call, predecessor);
     free((void *)predecessor.data);
     RETURN_IF_ERROR(status);
   }
 }
 
-// Follows a wait that failed with status, and returns the call's status.
-static rootcast_status leave_queue(const struct contender *contender, rootcast_status status) {
+// Follows a call that failed with status, and returns the call's status.
+static rootcast_status leave_queue(const struct lock_call *lock_call, rootcast_status status) {
+  // The key is deleted in any case, so the outcome of its commit does not matter to the caller.
+  if (status == ROOTCAST_OUTCOME_UNKNOWN)
+    status = set_error(lock_call->call.is_canceled ? ROOTCAST_CANCELED : ROOTCAST_UNAVAILABLE, "%s", last_error.message);
+  extend_error("; lock %s was not acquired", quote_bytes(lock_call->contender->prefix).text);
   char message[ROOTCAST_MESSAGE_BYTES];
   strcpy(message, last_error.message);
-  rootcast_options options = {.timeout_ms = MIN_COMMIT_TIMEOUT_MS};
-  if (rootcast_delete(contender->call.session, contender->key, &options, NULL) != ROOTCAST_OK) abandon_lease(contender->lease);
-  RETURN_IF_ERROR(rootcast_check_lease(contender->lease));
+  struct call removal = {.session = lock_call->call.session, .deadline = read_clock() + REMOVAL_WAIT_TIMEOUT};
+  if (remove_contender_key(&removal, lock_call->contender) == ROOTCAST_OK) {
+    finish_contender(lock_call->contender);
+  } else {
+    abandon_contender(lock_call->contender, removal.session);
+  }
+  RETURN_IF_ERROR(check_lock_call(lock_call));
   strcpy(last_error.message, message);
-  extend_error("; lock %s was not acquired", quote_bytes(contender->prefix).text);
   return status;
 }
 
@@ -100,42 +106,41 @@ rootcast_status rootcast_lock(rootcast_session *session, rootcast_bytes name, ro
                               const rootcast_options *options, rootcast_held_lock *lock) {
   REQUIRE_POINTER(lock);
   *lock = (rootcast_held_lock){0};
-  struct contender contender = {.options = options ? *options : (rootcast_options){0}, .lease = lease};
+  struct lock_call lock_call = {.options = options ? *options : (rootcast_options){0}, .lease = lease};
   rootcast_options waiting = {
-      .timeout_ms = contender.options.timeout_ms, .should_cancel = should_stop_waiting, .context = &contender};
-  RETURN_IF_ERROR(start_call(&contender.call, session, &waiting));
+      .timeout_ms = lock_call.options.timeout_ms, .should_cancel = should_stop_waiting, .context = &lock_call};
+  RETURN_IF_ERROR(start_call(&lock_call.call, session, &waiting));
   RETURN_IF_ERROR(check_key("lock name", name));
-  RETURN_IF_ERROR(rootcast_check_lease(lease));
+  RETURN_IF_ERROR(check_lock_call(&lock_call));
   char prefix[MAX_KEY_BYTES + 1];
   *(char *)mempcpy(prefix, name.data, name.size) = '/';
-  contender.prefix = (rootcast_bytes){prefix, name.size + (name.data[name.size - 1] != '/')};
-
-  rootcast_txn txn = SINGLE_OPERATION(ROOTCAST_PUT_SEQUENTIAL, .key = contender.prefix, .lease_id = rootcast_get_lease_id(lease));
-  rootcast_options committing = limit_options(&contender, MIN_COMMIT_TIMEOUT_MS);
-  committing.should_cancel = should_stop_committing;
-  contender.cancelable_time = read_clock() + MIN_COMMIT_TIMEOUT_MS * MILLISECOND;
-  rootcast_result created;
-  rootcast_status status = rootcast_commit_with_keys(session, txn, &committing, NULL, NULL, &created);
-  if (status != ROOTCAST_OK) {
-    if (status == ROOTCAST_OUTCOME_UNKNOWN) abandon_lease(lease);
-    RETURN_IF_ERROR(rootcast_check_lease(lease)); // its end cancels the commit
-    return status;
-  }
-  contender.key = created.entries[0].key;
-  status = wait_for_turn(&contender);
-  if (status == ROOTCAST_OK) {
-    memcpy(lock->key, contender.key.data, contender.key.size);
-    lock->key_size = contender.key.size;
-    lock->fencing_token = created.snapshot.version;
-  } else {
-    status = leave_queue(&contender, status);
-  }
-  rootcast_free_result(&created);
-  return status;
+  struct contender *contender = lock_call.contender = create_contender(session, (rootcast_bytes){0});
+  prepare_contender(contender, (rootcast_bytes){prefix, name.size + (name.data[name.size - 1] != '/')},
+                    rootcast_get_lease_id(lease));
+  rootcast_status status = enqueue_contender(&lock_call.call, contender);
+  if (status == ROOTCAST_OK) status = wait_for_turn(&lock_call);
+  if (status != ROOTCAST_OK) return leave_queue(&lock_call, status);
+  memcpy(lock->key, contender->key.data, contender->key.size);
+  lock->key_size = contender->key.size;
+  lock->fencing_token = contender->token.version;
+  if (finish_contender(contender)) return ROOTCAST_OK;
+  *lock = (rootcast_held_lock){0};
+  return check_lock_call(&lock_call);
 }
 
 rootcast_status rootcast_unlock(rootcast_session *session, const rootcast_held_lock *lock, const rootcast_options *options,
                                 rootcast_token *token) {
   REQUIRE_POINTER(lock);
-  return rootcast_delete(session, (rootcast_bytes){lock->key, lock->key_size}, options, token);
+  rootcast_bytes key = {lock->key, lock->key_size};
+  struct call call;
+  RETURN_IF_ERROR(start_call(&call, session, options));
+  RETURN_IF_ERROR(check_key("key", key));
+  struct contender *contender = create_contender(session, key);
+  rootcast_status status = run_commit(&call, SINGLE_OPERATION(ROOTCAST_DELETE, .key = key), token, NULL);
+  if (status == ROOTCAST_OK) {
+    finish_contender(contender);
+  } else {
+    abandon_contender(contender, session);
+  }
+  return status;
 }

@@ -107,6 +107,8 @@ typedef struct rootcast_session rootcast_session;
 // endpoints holds paths of brokers' Unix sockets, separated by commas. NULL selects $ROOTCAST_ENDPOINT.
 rootcast_status rootcast_dial(const char *endpoints, const rootcast_options *options, rootcast_client **client);
 // Makes current and later calls fail with ROOTCAST_CLOSED, or ROOTCAST_OUTCOME_UNKNOWN for a commit that was sent.
+// It first waits until unfinished or failed lock and unlock calls have deleted their keys, as exit does: for at most 1 s, or
+// the TTL of a resumed lease, which another process may keep alive, up to 30 s.
 void rootcast_close_client(rootcast_client *client);
 // Free watches, followers and leases before their session, and sessions before their client.
 void rootcast_free_client(rootcast_client *client);
@@ -322,11 +324,10 @@ typedef struct {
 } rootcast_held_lock;
 
 // Waits for the lock called name, which then lasts until rootcast_unlock or the end of lease. Contenders get it in order.
-// A failed call leaves the queue, which can take 2 s more. If it cannot, it stops the lease's renewals.
-// should_cancel does not interrupt the first 2 s of the commit that joins the queue.
+// A failed call leaves the queue. It spends at most 2 s on that, and a thread of the client then continues.
 rootcast_status rootcast_lock(rootcast_session *session, rootcast_bytes name, rootcast_lease *lease,
                               const rootcast_options *options, rootcast_held_lock *lock);
-// After an error, repeat the call or end the lease.
+// After an error the release continues in the background.
 rootcast_status rootcast_unlock(rootcast_session *session, const rootcast_held_lock *lock, const rootcast_options *options,
                                 rootcast_token *token);
 

@@ -13,6 +13,9 @@ struct round {
   bool is_gather, is_listed, is_acquired, has_outcome;
   size_t reference_count;
   struct joined_round joined;
+  // These are valid while is_acquired.
+  struct barrier *acquirer;
+  pthread_t acquirer_thread;
   struct round_outcome outcome;
   rootcast_error *error; // NULL after a success
   size_t name_size;
@@ -72,16 +75,28 @@ rootcast_status open_round_call(rootcast_session *session, rootcast_bytes name, 
   return check_limit("count of the session's unresolved barrier rounds", index + 1, MAX_UNRESOLVED_ROUNDS);
 }
 
-round_access acquire_round(const struct round_call *call, struct joined_round *joined) {
+round_access acquire_round(const struct round_call *call, struct barrier *acquirer, struct joined_round *joined) {
   struct round *round = call->round;
   pthread_mutex_lock(&state_mutex);
   round_access access = round->has_outcome ? ROUND_ENDED : round->is_acquired ? ROUND_BUSY : ROUND_ACQUIRED;
   if (access == ROUND_ACQUIRED) {
     round->is_acquired = true;
+    round->acquirer = acquirer;
+    round->acquirer_thread = pthread_self();
     *joined = round->joined;
   }
   pthread_mutex_unlock(&state_mutex);
   return access;
+}
+
+struct barrier *find_interrupted_acquirer(const struct round_call *call) {
+  const struct round *round = call->round;
+  pthread_mutex_lock(&state_mutex);
+  bool is_own =
+      round->is_acquired && !round->has_outcome && !round->is_gather && pthread_equal(round->acquirer_thread, pthread_self());
+  struct barrier *acquirer = is_own ? round->acquirer : NULL;
+  pthread_mutex_unlock(&state_mutex);
+  return acquirer;
 }
 
 void release_round(const struct round_call *call, struct joined_round joined) {

@@ -1,6 +1,7 @@
 // Memory, randomness and time.
 #include "internal.h"
 
+#include <signal.h>
 #include <time.h>
 
 static void abort_unless(bool has_succeeded, const char *operation) {
@@ -45,4 +46,13 @@ int64_t read_monotonic_clock(void) { return read_system_clock(CLOCK_MONOTONIC); 
 
 struct timespec convert_to_timespec(int64_t time) {
   return (struct timespec){time / SECOND, time % SECOND};
+}
+
+int start_thread(pthread_t *thread, void *(*run)(void *), void *argument) {
+  sigset_t all_signals, previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  int cause = pthread_create(thread, NULL, run, argument);
+  pthread_sigmask(SIG_SETMASK, &previous_signals, NULL);
+  return cause;
 }

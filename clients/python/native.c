@@ -139,7 +139,7 @@ static int convert_operation(PyObject *object, rootcast_operation *operation) {
 static void free_handle(PyObject *handle) {
   const char *name = PyCapsule_GetName(handle);
   void *pointer = PyCapsule_GetPointer(handle, name);
-  if (strcmp(name, CLIENT) == 0) rootcast_free_client(pointer);
+  if (strcmp(name, CLIENT) == 0) RUN_WITHOUT_GIL(rootcast_free_client(pointer));
   if (strcmp(name, SESSION) == 0) rootcast_free_session(pointer);
   if (strcmp(name, WATCH) == 0) rootcast_free_watch(pointer);
   if (strcmp(name, FOLLOWER) == 0) rootcast_free_follower(pointer);
@@ -252,7 +252,8 @@ DEFINE_FUNCTION(dial) {
 }
 
 DEFINE_FUNCTION(close_client) {
-  rootcast_close_client(PyCapsule_GetPointer(PyTuple_GetItem(arguments, 0), CLIENT));
+  rootcast_client *client = PyCapsule_GetPointer(PyTuple_GetItem(arguments, 0), CLIENT);
+  RUN_WITHOUT_GIL(rootcast_close_client(client));
   return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
@@ -542,6 +543,16 @@ DEFINE_FUNCTION(lock) {
   return Py_BuildValue("y#K", lock.key, (Py_ssize_t)lock.key_size, lock.fencing_token);
 }
 
+DEFINE_FUNCTION(unlock) {
+  rootcast_bytes key;
+  rootcast_token token;
+  PARSE_CALL("O&", convert_key, &key);
+  rootcast_held_lock lock = {.key_size = key.size < sizeof lock.key ? key.size : 0};
+  memcpy(lock.key, key.data, lock.key_size);
+  RAISE_IF_ERROR(rootcast_unlock(session, &lock, &options, &token));
+  return build_token(token);
+}
+
 #define LIST_FUNCTION(name) \
   { #name, python_##name, METH_VARARGS, NULL }
 
@@ -572,6 +583,7 @@ static PyMethodDef functions[] = {LIST_FUNCTION(dial),
                                   LIST_FUNCTION(delete_key),
                                   LIST_FUNCTION(allgather),
                                   LIST_FUNCTION(lock),
+                                  LIST_FUNCTION(unlock),
                                   LIST_FUNCTION(follow),
                                   LIST_FUNCTION(follow_sequence),
                                   LIST_FUNCTION(set_cancellation_descriptor),

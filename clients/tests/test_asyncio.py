@@ -206,15 +206,14 @@ def test_closed_lease_ends_its_wait(run_test: Runner, prefix: str) -> None:
     run_test(test)
 
 
-def test_unreported_unlock_failure_closes_lease(cluster: Cluster, prefix: str) -> None:
+def test_failed_unlock_continues_and_keeps_lease(slow_cluster: Cluster, prefix: str) -> None:
     async def test() -> None:
-        async with await rootcast.asyncio.connect(cluster.endpoints[0], timeout=1) as client:
+        async with await rootcast.asyncio.connect(slow_cluster.endpoints[0], timeout=1) as client:
             session = client.new_session()
             lease = await session.grant_lease(60, timeout=60)
             lock = await session.lock(prefix, lease, timeout=60)
-            with cluster.pause_broker(0):
+            with slow_cluster.kill_broker(0):
                 await cancel_task(await start_task(lock.__aexit__()))
-            with pytest.raises(rootcast.ClosedError):
-                lease.check()
+            await session.lock(prefix, lease, timeout=60)
 
     asyncio.run(test())

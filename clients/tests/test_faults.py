@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 import rootcast
-from cluster import Cluster, compile_sanitized_program, wait_until
+from cluster import Cluster, compile_sanitized_program, read_output, start_process, wait_until
 from rootcast import LATEST, Session
 
 DIRECTORY = Path(__file__).parent
@@ -198,3 +198,53 @@ def test_allgather_fails_with_another_calls_value(
     assert calls.pop(values[0]).result() == values
     with pytest.raises(rootcast.BarrierAbortedError, match="another call of rank 0"):
         calls.popitem()[1].result()
+
+
+def test_timeout_during_commit_keeps_lease_and_leaves_no_key(slow_cluster: Cluster, key: str) -> None:
+    session = slow_cluster.new_session(0)
+    lease = session.grant_lease(60)
+    with slow_cluster.pause_broker(0), pytest.raises(rootcast.RetryableError, match="was not acquired"):
+        session.lock(key, lease, timeout=0.3)
+    session.lock(key, lease)
+    wait_until(lambda: session.count(key + "/", LATEST) == 1)
+    lease.check()
+
+
+WAITING_PROGRAM = """
+import os, signal, sys, rootcast
+
+def close_after_commit(*_):
+    if session.token != token:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        client.close()
+        os._exit(0)
+
+client, token = rootcast.Client(), rootcast.Token.parse(sys.argv[2])
+session = client.new_session()
+session.observe(token)
+lease = session.resume_lease(token.version)
+signal.signal(signal.SIGUSR1, signal.default_int_handler)
+if sys.argv[3] == "close":
+    signal.signal(signal.SIGALRM, close_after_commit)
+    signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
+try:
+    session.lock(sys.argv[1], lease)
+except KeyboardInterrupt:
+    print("interrupted", flush=True)
+"""
+
+
+@pytest.mark.parametrize("ending", ["exit", "close"])
+def test_waiter_with_shared_lease_leaves_no_key(slow_cluster: Cluster, key: str, ending: str) -> None:
+    session = slow_cluster.new_session(1)
+    lease = session.grant_lease(60)
+    command = sys.executable, "-c", WAITING_PROGRAM, key, str(session.token), ending
+    with session.lock(key, lease), start_process(*command, endpoint=slow_cluster.endpoints[0]) as waiter:
+        if ending == "exit":
+            wait_until(lambda: session.count(key + "/", LATEST) == 2)
+            with slow_cluster.kill_broker(0):
+                waiter.send_signal(signal.SIGUSR1)
+                assert waiter.stdout
+                assert waiter.stdout.readline() == "interrupted\n"
+        read_output(waiter)
+        assert session.count(key + "/", LATEST) == 1

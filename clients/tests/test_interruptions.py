@@ -2,6 +2,7 @@
 
 import contextlib
 import inspect
+import signal
 import sys
 import time
 from collections.abc import Iterator
@@ -137,3 +138,22 @@ def test_resumed_first_batch_needs_no_change(session: Session, prefix: str, exec
     session.delete_prefix(prefix)
     assert batch is not None
     assert (batch.snapshot >= token, len(batch.entries)) == (True, 250_000)
+
+
+def test_signal_handler_shares_barrier_that_it_interrupts(
+    session: Session, peer: Session, key: str, executor: Executor
+) -> None:
+    tokens: list[rootcast.Token] = []
+
+    def call_barrier(*_: object) -> None:
+        executor.submit(peer.barrier, key, 1, 2)
+        tokens.append(session.barrier(key, 0, 2, timeout=30))
+
+    with pytest.raises(rootcast.BarrierAbortedError):
+        session.barrier(key, 0, 2, timeout=1)  # The next call then has its round from its start.
+    previous_handler = signal.signal(signal.SIGALRM, call_barrier)
+    try:
+        signal.setitimer(signal.ITIMER_REAL, 0.5)
+        assert [session.barrier(key, 0, 2)] == tokens
+    finally:
+        signal.signal(signal.SIGALRM, previous_handler)

@@ -15,6 +15,13 @@ const (
 
 	// MaxIndexAge is wire.Commit.MaxIndexAge. At 200 commits an entry, it is a fifth of the default deduplication window.
 	MaxIndexAge = 2048
+
+	// LockRemovalInterval follows a final refusal to delete the key of an abandoned lock.
+	LockRemovalInterval = time.Second
+	// MinLockDrainTimeout is how long a closing client waits for such deletions. The other keys expire with their leases.
+	MinLockDrainTimeout = time.Second
+	// MaxLockDrainTimeout bounds the wait of a client that has resumed a lease, which another process may renew. It waits for that TTL.
+	MaxLockDrainTimeout = 30 * time.Second
 )
 
 // Backoff yields exponentially growing delays. The zero value is ready for use.

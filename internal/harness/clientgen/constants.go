@@ -12,12 +12,14 @@ import (
 // scalarGroups lists the constants that the C client uses, apart from enumerations. Their macros have the same names.
 var scalarGroups = []struct{ packagePath, names string }{
 	{kvPackage, `MaxKeyBytes MaxInlineBytes MaxValueBytes MaxCommitBytes MaxCommitOperations MaxReadKeys MaxBarrierSize MaxTTL
-		MaxOccasionalCommits occasionalInterval ReportsSizeFlag gatherSuffix recallSuffix gatherKeySuffixBytes nameSizeBits wordBytes`},
+		MaxOccasionalCommits occasionalInterval ReportsSizeFlag gatherSuffix recallSuffix gatherKeySuffixBytes nameSizeBits wordBytes
+		LockMarker LockValueBytes`},
 	{wirePackage, `ProtocolVersion OldestClientRevision Revision LengthBytes MaxBoundBytes ValuePageBytes ManifestOffset lifetimeFlag
 		MaxPartBytes partFlag MaxFenceTimeout ticketBits RevisionCapacity RevisionIntegrity GatherReceiptID`},
 	{valueHashPackage, "ChunkBytes ManifestHeaderBytes"},
 	{eventPackage, "MaxFrameBytes"},
-	{retryPackage, "minBackoff maxBackoff FirstAttemptTimeout maxAttemptTimeout MaxReplyMargin MaxIndexAge"},
+	{retryPackage, `minBackoff maxBackoff FirstAttemptTimeout maxAttemptTimeout MaxReplyMargin MaxIndexAge
+		LockRemovalInterval MinLockDrainTimeout MaxLockDrainTimeout`},
 	{corePackage, `maxLogIndexTime commitTimePerByte maxRefusalMargin maxRefusalReserve maxOperationOverheadBytes
 		maxUnresolvedRounds maxArrivalTimeout maxTicket maxPrintedRanks transferPinDelay`},
 	{clientPackage, "handshakeTimeout watchdogInterval maxSilentTicks replyMarginTicks maxQueryMargin watchPollTimeout renewalsPerTTL"},

@@ -235,11 +235,10 @@ func (s *WriteSet) listUnwrittenKeys(start, end string, limit int) (keys []liste
 	return keys
 }
 
-func (s *WriteSet) addRangeCost(cost Cost) (mayContinue bool) {
+func (s *WriteSet) addRangeCost(cost Cost) {
 	if s.Err == nil {
 		s.Err = s.budget.addRangeCost(cost)
 	}
-	return s.Err == nil
 }
 
 func (s *WriteSet) addScan(key string) (mayContinue bool) {

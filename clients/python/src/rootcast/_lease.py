@@ -40,13 +40,9 @@ class Lease:
 
         The lease then expires, unless another process renews it.
         """
-        self._stop_renewals()
-        self._handle = None
-
-    def _stop_renewals(self) -> None:
-        """Like close, but without the wait for the renewals' thread."""
         if (handle := self._handle) is not None:
             _native.close_lease(handle)
+        self._handle = None
 
     def revoke(self) -> Token:
         """End the lease, and delete its keys in one commit."""

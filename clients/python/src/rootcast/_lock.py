@@ -1,5 +1,6 @@
 """Locks."""
 
+import contextlib
 import os
 from collections.abc import Callable
 
@@ -8,7 +9,7 @@ from ._lease import Lease
 from ._token import Token
 from ._types import Condition
 
-# Seconds for the release of a lock that its caller did not receive. A failed wait has the same limit.
+# Seconds to wait for the release of a lock that its caller did not receive. A failed wait has the same limit.
 _ABANDON_TIMEOUT = 2
 
 
@@ -18,12 +19,14 @@ class Lock:
     fencing_token is higher for each later holder. condition holds only while the lock does: guard commits with it.
     """
 
-    def __init__(self, key: bytes, fencing_token: int, lease: Lease, delete_key: Callable[..., Token]) -> None:
+    def __init__(
+        self, key: bytes, fencing_token: int, lease: Lease, unlock_key: Callable[[bytes, float | None], Token]
+    ) -> None:
         self.key = key
         self.fencing_token = fencing_token
         self.condition = Condition.version_equals(key, fencing_token)
         self._lease = lease  # Its garbage collection would stop the renewals.
-        self._delete_key = delete_key
+        self._unlock_key = unlock_key
         self._process_id = os.getpid()
 
     def __enter__(self) -> "Lock":
@@ -35,14 +38,10 @@ class Lock:
             self.unlock()
 
     def unlock(self, *, timeout: float | None = None) -> Token:
-        """Release the lock. After an error, repeat the call or end the lease."""
-        return self._delete_key(self.key, timeout=timeout)
+        """Release the lock. After an error the release continues in the background."""
+        return self._unlock_key(self.key, timeout)
 
     def _abandon(self) -> None:
-        """Release a lock that no caller has, or else let its lease expire."""
-        try:
+        """Release a lock that no caller has."""
+        with contextlib.suppress(Error):
             self.unlock(timeout=_ABANDON_TIMEOUT)
-        except BaseException as error:
-            self._lease.close()
-            if not isinstance(error, Error):
-                raise

@@ -299,11 +299,14 @@ class Session:
         acquired: dict[None, tuple[bytes, int]] = {}
         arguments = self._handle, self._select_timeout(timeout), name, lease._get_handle()
         try:
-            return Lock(*call_once(acquired, None, _native.lock, *arguments), lease, self.delete)
+            return Lock(*call_once(acquired, None, _native.lock, *arguments), lease, self._unlock_key)
         except BaseException:
             if acquired:  # A signal handler has raised.
-                Lock(*acquired[None], lease, self.delete)._abandon()
+                Lock(*acquired[None], lease, self._unlock_key)._abandon()
             raise
+
+    def _unlock_key(self, key: bytes, timeout: float | None) -> Token:
+        return Token(*_native.unlock(self._handle, self._select_timeout(timeout), key))
 
 
 class Client:
@@ -328,5 +331,8 @@ class Client:
         return Session(_native.new_session(self._handle), self._timeout)
 
     def close(self) -> None:
-        """Make current and later calls raise ClosedError, or OutcomeUnknownError for a commit that was sent."""
+        """Make current and later calls raise ClosedError, or OutcomeUnknownError for a commit that was sent.
+
+        It first waits, for at most 30 s, until unfinished or failed lock and unlock calls have deleted their keys.
+        """
         _native.close_client(self._handle)

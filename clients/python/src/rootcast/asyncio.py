@@ -3,7 +3,7 @@
 A canceled call ends its request before it raises CancelledError. The outcome of a canceled write is unknown.
 """
 
-import asyncio
+import contextlib
 import functools
 import math
 import os
@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from . import _lease, _lock, _session, _watch
-from ._errors import InvalidArgumentError
+from ._errors import Error, InvalidArgumentError, OverloadedError
 from ._token import Token
 from ._types import SESSION, Entry, Freshness, Key, Operation, Value
 from ._watch import WatchBatch
@@ -21,6 +21,8 @@ __all__ = ["Client", "Follower", "Lease", "Lock", "Session", "Watch", "connect"]
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
+
+_MIN_TIMEOUT = 0.001  # seconds
 
 
 class _Stream(AsyncIterator[_Result]):
@@ -103,20 +105,21 @@ class Lock:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        if os.getpid() != self._lock._process_id:
-            return
-        unlock_tokens: list[Token] = []
-        try:
-            await self._workers.run_call(self._lock.unlock, is_cancelable=False, keep_result=unlock_tokens.append)
-        except asyncio.CancelledError:
-            # The cancellation hides the error of a failed unlock, so nobody would repeat it.
-            if not unlock_tokens:
-                self._lock._lease._stop_renewals()
-            raise
+        if os.getpid() == self._lock._process_id:
+            await self._release(self._lock.unlock, is_cancelable=False)
 
     async def unlock(self, *, timeout: float | None = None) -> Token:
-        """Release the lock. After an error or a cancellation, repeat the call or end the lease."""
-        return await self._workers.run_call(functools.partial(self._lock.unlock, timeout=timeout))
+        """Release the lock. After an error or a cancellation the release continues in the background."""
+        return await self._release(functools.partial(self._lock.unlock, timeout=timeout), is_cancelable=True)
+
+    async def _release(self, function: Callable[[], _Result], *, is_cancelable: bool) -> _Result:
+        try:
+            return await self._workers.run_call(function, is_cancelable=is_cancelable)
+        except OverloadedError:
+            # Without a worker, function has not run.
+            with contextlib.suppress(Error):
+                self._lock.unlock(timeout=_MIN_TIMEOUT)
+            raise
 
 
 def _wrap_method(
@@ -195,7 +198,7 @@ class Session:
         return Lease(await self._workers.run_call(function, keep_result=_lease.Lease.close), self._workers)
 
     async def lock(self, name: Key, lease: Lease, *, timeout: float | None = None) -> Lock:
-        """Like rootcast.Session.lock. A canceled call leaves the queue, or else stops the renewals of lease."""
+        """Like rootcast.Session.lock. A canceled call leaves the queue."""
         if not isinstance(lease, Lease):
             raise TypeError(f"lease has type {type(lease)}: expected rootcast.asyncio.Lease")
         unreturned_locks: list[_lock.Lock] = []
@@ -204,7 +207,7 @@ class Session:
             return Lock(await self._workers.run_call(acquire, keep_result=unreturned_locks.append), self._workers)
         finally:
             for lock in unreturned_locks:
-                await self._workers.run_call(lock._abandon, is_cancelable=False)
+                await Lock(lock, self._workers)._release(lock._abandon, is_cancelable=False)
 
     commit = _wrap_method(_session.Session.commit)
     put = _wrap_method(_session.Session.put)
@@ -236,14 +239,19 @@ class Client:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        self.close()
+        try:
+            await self._workers.run_call(self._client.close, is_cancelable=False)
+        except OverloadedError:
+            pass  # Without a worker, the next call blocks the loop instead.
+        finally:
+            self.close()
 
     def new_session(self) -> Session:
         """Return a session without a token, which reads at LATEST until it has one."""
         return Session(self._client.new_session(), self._workers)
 
     def close(self) -> None:
-        """Make current and later calls raise ClosedError, or OutcomeUnknownError for a commit that was sent."""
+        """Like rootcast.Client.close. Its wait for the keys of locks blocks the loop, unlike that of an async with."""
         self._client.close()
         self._workers.close()
 

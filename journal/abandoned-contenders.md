@@ -1,0 +1,33 @@
+# Abandoned contenders
+
+A contender's key holds its lock for as long as its lease lives. In release 0.9.0, Go, C and asyncio each tried one deletion, and otherwise stopped the lease's renewals.
+That fallback failed in both directions. It removed nothing if the lease was resumed or another process renewed it, and it cost a healthy caller all its leased keys.
+
+## The client owns the deletion
+
+Every client now has one rule: the key of a failed `Lock` or `Unlock` is deleted by a task of the client, which stops only when the client closes or the store is replaced.
+
+1. If the commit that puts the key has an unknown outcome, the task repeats it under its ID, and so learns the key's name.
+2. If the store has evicted that commit's record, no attempt can apply any more. The task lists the queue, and finds the key by the random part of its value.
+3. It deletes the key. A denial is retried each second, since a grant that returns within the TTL keeps the key alive.
+
+Closing a client, and `exit` in C and Python, also abandons the calls that still wait, and waits for the task. A lease that the process granted expires without it, so 1 s suffices.
+A resumed lease may not, so the wait is then its TTL, up to 30 s.
+
+| Option | Why not |
+|---|---|
+| The lease's renewals own the deletion | They stop at `ErrLeaseUnconfirmed`, which is when it is needed, and C's `unlock` has no lease |
+| The broker deletes the key when the connection closes | The broker's own restart is a common cause of the failure |
+| Wait under a private lease, and put the key again under the caller's at its turn | The second put changes the key's version. That is the fencing token, and would exceed the tokens of the contenders behind it |
+| The same, with an operation that changes a key's lease and keeps its version | It would also remove a killed waiter. It needs a new kind of write, a fallback below level 8, and a commit in each handover. Not built |
+
+So a waiter that is killed under a lease that another process renews still leaves its key, as a killed holder does.
+
+## Copies
+
+A copy of a contender's key has no owner at all. Evaluation and exports see no leases, so the key's value carries a marker, and they omit it.
+
+The first idea needed no change to the store: a contender could ignore a key whose version differs from the one in its name. But a copy or an import over a live lock rewrites the holder's key, and the lock would then have two holders.
+A marker that names the lock's prefix fails for a copy that is later copied back.
+
+History repeats commits without their feature level, so a `CommitList` records its last version that had the old rule.
