@@ -54,11 +54,29 @@ if os.fork() == 0:
 os.wait()
 """
 
+INTERRUPTED_PROGRAM = """
+import asyncio, signal, sys, time
+import rootcast.asyncio
+
+async def exit_beside_result():
+    time.sleep(0.3)
+    await asyncio.sleep(0)
+    sys.exit(0)
+
+async def run_tasks():
+    session = (await rootcast.asyncio.connect()).new_session()
+    async with await session.grant_lease(60):
+        await asyncio.gather(session.put(sys.argv[1], b""), exit_beside_result())
+
+signal.alarm(30)
+asyncio.run(run_tasks())
+"""
+
 
 @pytest.mark.parametrize(
     ("program", "expected"),
-    [(FORKING_PROGRAM, ""), (EXITING_PROGRAM, "1\n"), (INHERITING_PROGRAM, "1\n")],
-    ids=["fork", "exit", "inherited loop"],
+    [(FORKING_PROGRAM, ""), (EXITING_PROGRAM, "1\n"), (INHERITING_PROGRAM, "1\n"), (INTERRUPTED_PROGRAM, "")],
+    ids=["fork", "exit", "inherited loop", "exit in a task"],
 )
 def test_calls_continue(cluster: Cluster, key: str, program: str, expected: str) -> None:
     with start_process(sys.executable, "-c", program, key, endpoint=cluster.endpoints[0]) as process:

@@ -29,7 +29,7 @@ class _Notifier:
         self._loop = loop  # This keeps its id, which is part of the key in _notifiers, from being reused.
         self._process_id = os.getpid()
         self._events: deque[asyncio.Event] = deque()
-        self._descriptor = os.eventfd(0)
+        self._descriptor = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
         _finalize_on_collection(self, os.close, self._descriptor)
         loop.add_reader(self._descriptor, self._set_events)
 
@@ -40,9 +40,16 @@ class _Notifier:
     def _set_events(self) -> None:
         if os.getpid() != self._process_id:
             return  # The eventfd is the parent's.
-        os.eventfd_read(self._descriptor)
-        while self._events:
-            self._events.popleft().set()
+        try:
+            # After an exception has ended an iteration of the loop, one wakeup can cause two calls.
+            with contextlib.suppress(BlockingIOError):
+                os.eventfd_read(self._descriptor)
+            while self._events:
+                self._events[0].set()
+                self._events.popleft()
+        except BaseException:  # from a signal handler
+            os.eventfd_write(self._descriptor, 1)
+            raise
 
 
 # By process ID and the id of the loop. A forked child that runs its parent's loop needs an eventfd of its own.
