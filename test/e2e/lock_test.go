@@ -62,6 +62,12 @@ func TestLockCommandServesContendersInOrder(t *testing.T) {
 	f.requireNoKeys("locks/")
 }
 
+func TestLockCommandPassesTokenBesideAnotherSessionFile(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
+	directory := t.TempDir()
+	f.startProgram(1, "sh", "-c", `ROOTCAST_SESSION="$1/program" rootcast lock locks/test --session "$1/lock" -- printenv ROOTCAST_TOKEN`, "sh", directory).requireExit(0)
+}
+
 // The lease outlives the lock's key, and is not renewed within the test.
 func TestLockCommandKillsProgramWithoutItsKey(t *testing.T) {
 	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
