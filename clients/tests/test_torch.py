@@ -209,6 +209,24 @@ def test_next_pop_returns_unread_element(cluster: Cluster, prefix: str, monkeypa
     assert [store.queue_pop("work", block=False) for _ in range(2)] == [b"first", b"second"]
 
 
+def test_next_pop_returns_element_of_interrupted_deletion(
+    cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    store = Store(prefix, cluster.endpoints[0])
+    store.queue_push("work", "first")
+    delete = store._session.delete
+
+    def interrupt_delete(*arguments: Any, **keywords: Any) -> None:
+        delete(*arguments, **keywords)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch:
+        patch.setattr(store._session, "delete", interrupt_delete)
+        with pytest.raises(KeyboardInterrupt):
+            store.queue_pop("work")
+    assert store.queue_pop("work", block=False) == b"first"
+
+
 def test_pushes_do_not_fail_pop(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
     producer, consumer = Store(prefix, cluster.endpoints[0]), Store(prefix, cluster.endpoints[1])
     producer.queue_push("work", "first")

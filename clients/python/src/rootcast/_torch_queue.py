@@ -17,6 +17,9 @@ MIN_REQUEST_SECONDS = 1.0
 # It sorts after every element.
 _SENTINEL_NAME = b"~"
 
+# The key of a claimed element, and its value if that was read.
+UnreturnedElement = tuple[bytes, bytes | None]
+
 
 def get_remaining_seconds(deadline: float) -> float:
     return max(deadline - time.monotonic(), 0.001)
@@ -50,30 +53,31 @@ class Queue:
         operations = [Operation.put_sequential(self._element_prefix, value), Operation.add(self.length_key, 1)]
         self._session.commit(operations, timeout=seconds)
 
-    def pop_element(self, should_block: bool, seconds: float, unread_keys: deque[bytes]) -> bytes | None:
+    def pop_element(self, should_block: bool, seconds: float, unreturned: deque[UnreturnedElement]) -> bytes | None:
         """Return None for an empty queue unless should_block. Raise TimeoutError if it stays empty for seconds.
 
-        unread_keys has the elements that the caller's earlier pops have claimed and failed to read. They come first.
+        unreturned has the elements that the caller's earlier pops have claimed and failed to return. They come first.
         """
         deadline, request_seconds = time.monotonic() + seconds, max(seconds, MIN_REQUEST_SECONDS)
-        key = None
+        key = value = None
         with contextlib.suppress(IndexError):
-            key = unread_keys.popleft()
+            key, value = unreturned.popleft()
         while key is None and (key := self._claim_element(request_seconds)) is None:
             if not should_block:
                 return None
             self._wait_for_element(deadline)
         try:
-            value = self._session.get(key, timeout=request_seconds).value
+            if value is None:
+                value = self._session.get(key, timeout=request_seconds).value
+            # The element has left the queue, so an error here must not lose it. The key then goes with the prefix.
+            with contextlib.suppress(Error):
+                self._session.delete(key, timeout=request_seconds)
         except BaseException as error:
-            unread_keys.append(key)
+            unreturned.append((key, value))
             if isinstance(error, Error):
                 message = f"the element was removed but not read, and this Store's next queue_pop returns it: {error}"
                 raise OutcomeUnknownError(message) from error
             raise
-        # The element has left the queue, so an error here must not lose it. The key then goes with the store's prefix.
-        with contextlib.suppress(Error):
-            self._session.delete(key, timeout=request_seconds)
         return value
 
     def _claim_element(self, seconds: float) -> bytes | None:

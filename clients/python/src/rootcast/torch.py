@@ -19,6 +19,7 @@ from ._torch_queue import (
     MIN_REQUEST_SECONDS,
     QUEUE_MARKER,
     Queue,
+    UnreturnedElement,
     format_length_key,
     get_remaining_seconds,
     is_queue_key,
@@ -102,7 +103,7 @@ class Store(dist.Store):
             endpoint = os.environ.get("ROOTCAST_ENDPOINT")
         self._client = endpoint if isinstance(endpoint, Client) else _get_shared_client(endpoint, self._get_seconds())
         self._session = self._client.new_session()
-        self._unread_keys_by_queue: dict[bytes, deque[bytes]] = {}
+        self._unreturned_by_queue: dict[bytes, deque[UnreturnedElement]] = {}
         _stores.append(self)
 
     def _get_timeout(self) -> timedelta:
@@ -352,9 +353,9 @@ class Store(dist.Store):
     @_translate_errors
     def queue_pop(self, key: Key, block: bool = True) -> bytes:
         queue = self._get_queue(key)
-        unread_keys = self._unread_keys_by_queue.setdefault(queue.length_key, deque())
+        unreturned = self._unreturned_by_queue.setdefault(queue.length_key, deque())
         try:
-            element = queue.pop_element(block, self._get_seconds(), unread_keys)
+            element = queue.pop_element(block, self._get_seconds(), unreturned)
         except TimeoutError as error:
             raise dist.DistStoreError(f"queue {key!r} under prefix {self.prefix!r}: {error}") from error
         if element is None:
