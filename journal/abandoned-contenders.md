@@ -31,3 +31,16 @@ The first idea needed no change to the store: a contender could ignore a key who
 A marker that names the lock's prefix fails for a copy that is later copied back.
 
 History repeats commits without their feature level, so a `CommitList` records its last version that had the old rule.
+
+## Cost
+
+An uncontended lock and unlock, in ms, on an idle machine with 32 cores and the cluster of `rootcast dev`. Each figure is the median and the range of five alternating runs, of 1,000 pairs or 100 commands.
+
+| Client | Before | After |
+|---|---|---|
+| Go | 2.66 (2.64 to 3.21) | 2.97 (2.63 to 3.35) |
+| C | 2.50 (2.13 to 2.89) | 2.58 (2.04 to 2.98) |
+| Python | 2.53 (2.14 to 3.00) | 2.28 (2.18 to 2.90) |
+| `rootcast lock` | 30.4 (29.2 to 32.3) | 32.2 (30.0 to 34.1) |
+
+Each later median is within the earlier range, and the requests are the same: two commits and a listing. The command was 0.4 to 3 ms slower in all five pairs.
