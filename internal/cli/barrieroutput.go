@@ -9,9 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
-	"github.com/gofrs/flock"
 	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/client"
@@ -32,6 +30,8 @@ type outputMark struct {
 	file  *sessionFile
 	round client.BarrierRound
 	path  string
+	// locked is the mark's file, while this process holds its lock.
+	locked *os.File
 }
 
 // findOutputMark returns nil if file has no round for name and rank. The mark's file may be absent.
@@ -50,13 +50,11 @@ func findOutputMark(file *sessionFile, name string, rank int) *outputMark {
 
 // resolvePreviousOutput waits for a command that is printing the round's token. If one was killed meanwhile, it applies previousOutput.
 // The caller must load the session file again.
-func (m *outputMark) resolvePreviousOutput(ctx context.Context, previousOutput string) error {
-	lock := flock.New(m.path, flock.SetFlag(os.O_RDWR|syscall.O_NOFOLLOW))
-	defer lock.Close()
+func (m *outputMark) resolvePreviousOutput(ctx context.Context, previousOutput string) (err error) {
 	var token []byte
-	err := waitForLock(ctx, lock)
-	if err == nil {
-		token, err = os.ReadFile(m.path)
+	if m.locked, err = lockFile(ctx, m.path, 0); err == nil {
+		defer m.locked.Close()
+		token, err = io.ReadAll(m.locked)
 	}
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(token) == 0 && previousOutput != outputReceived {
 		return nil
@@ -79,14 +77,13 @@ func (m *outputMark) resolvePreviousOutput(ctx context.Context, previousOutput s
 }
 
 // printAndRemoveRound writes line, which has token, to output.
-func (m *outputMark) printAndRemoveRound(ctx context.Context, output io.Writer, line []byte, token client.Token) error {
+func (m *outputMark) printAndRemoveRound(ctx context.Context, output io.Writer, line []byte, token client.Token) (err error) {
 	lockCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), m.file.lockTimeout)
 	defer cancel()
-	lock, err := lockFile(lockCtx, m.path)
-	if err != nil {
+	if m.locked, err = lockFile(lockCtx, m.path, os.O_CREATE); err != nil {
 		return describeLateFailure(token, "its output was not written", err)
 	}
-	defer lock.Close()
+	defer m.locked.Close()
 	err = printSuccess(token, func() error {
 		byteCount, err := m.writeOutput(ctx, output, line, token)
 		if err != nil && byteCount == 0 {
@@ -142,12 +139,7 @@ func waitUntilWritable(ctx context.Context, file *os.File) error {
 
 // storeToken replaces the mark's contents durably, and keeps the file and its lock.
 func (m *outputMark) storeToken(token string) error {
-	file, err := os.OpenFile(m.path, os.O_WRONLY|os.O_TRUNC|syscall.O_NOFOLLOW, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteString(token)
-	return errors.Join(err, file.Sync(), file.Close())
+	return overwriteContents(m.locked, []byte(token))
 }
 
 func (m *outputMark) removeRound(ctx context.Context) error {

@@ -111,7 +111,9 @@ func TestOutputDoesNotWaitForPartlyFilledPipe(t *testing.T) {
 	_, err = writer.Write(make([]byte, capacity-100))
 	testcluster.RequireNoError(t, err)
 	mark := outputMark{path: filepath.Join(t.TempDir(), "mark")}
-	testcluster.RequireNoError(t, os.WriteFile(mark.path, nil, 0o600))
+	mark.locked, err = lockFile(t.Context(), mark.path, os.O_CREATE)
+	testcluster.RequireNoError(t, err)
+	defer mark.locked.Close()
 	_, err = mark.writeOutput(testcluster.NewContext(t, testcluster.Timeout), writer, []byte("line\n"), client.Token{Store: 1})
 	testcluster.RequireNoError(t, err)
 }

@@ -144,3 +144,31 @@ func TestBindMountedSessionFileIsRejected(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The lock's holder writes an older token after the save has timed out.
+func TestSaveWithoutLockLeavesNoOlderToken(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "session")
+	loadFile := func() *sessionFile {
+		file, err := loadSessionFile(t.Context(), path)
+		testcluster.RequireNoError(t, err)
+		return file
+	}
+	for index, lockedPath := range []string{path, path + ".lock"} {
+		holder, writer, lock := loadFile(), loadFile(), flock.New(lockedPath)
+		older, newer := client.Token{Store: 1, Version: uint64(10*index + 1)}, client.Token{Store: 1, Version: uint64(10*index + 2)}
+		testcluster.RequireNoError(t, lock.Lock())
+		writer.lockTimeout = 0
+		if err := writer.save(t.Context(), client.SessionState{Token: newer, IsEstablished: true}); !client.IsRetryable(err) {
+			t.Errorf("with %s locked, the error is %v, expected a retryable one", lockedPath, err)
+		}
+		testcluster.RequireNoError(t, lock.Close())
+		testcluster.RequireNoError(t, holder.save(t.Context(), client.SessionState{Token: older, IsEstablished: true}))
+		if token := loadFile().state.Token; token != newer {
+			t.Errorf("after %s was locked, the token is %s, expected %s", lockedPath, token, newer)
+		}
+	}
+	testcluster.RequireNoError(t, os.Remove(path))
+	if token := loadFile().state.Token; !token.IsZero() {
+		t.Errorf("after the file was deleted, the token is %s, expected none", token)
+	}
+}
