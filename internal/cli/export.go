@@ -21,6 +21,8 @@ type recordJSON struct {
 	KeyBase64   []byte  `json:"key_base64,omitempty"`
 	Value       *string `json:"value,omitempty"`
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
+	// Version is that of the key's last write. An export has it only for an ordinary key that looks like a sequential one.
+	Version *uint64 `json:"version,omitempty"`
 }
 
 func newExportCommand() *cobra.Command {
@@ -83,6 +85,9 @@ func convertRecord(entry client.Entry) recordJSON {
 	record := recordJSON{KeyBase64: converted.KeyBase64, Value: converted.Value, ValueBase64: converted.ValueBase64}
 	if record.KeyBase64 == nil {
 		record.Key = &entry.Key
+	}
+	if parseSequentialVersion(entry.Key) > entry.ModifiedVersion {
+		record.Version = &converted.Version
 	}
 	return record
 }

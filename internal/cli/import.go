@@ -114,8 +114,7 @@ func (i *importer) importRecords(input io.Reader) error {
 func (i *importer) limitToOrderedKeys(ctx context.Context, batch *importBatch) error {
 	ctx, cancel := context.WithTimeout(ctx, i.flags.timeout)
 	defer cancel()
-	for index, operation := range batch.operations {
-		version := parseSequentialVersion(operation.Key)
+	for index, version := range batch.sequentialVersions {
 		if version <= i.session.Token().Version {
 			continue
 		}
@@ -124,7 +123,7 @@ func (i *importer) limitToOrderedKeys(ctx context.Context, batch *importBatch) e
 		}
 		if latest := i.session.Token().Version; version > latest {
 			batch.err = fmt.Errorf("key %.128q is the sequential key of version %d, and this store is at version %d, so later keys would sort before it: "+
-				"write the values in order with put --sequential", operation.Key, version, latest)
+				`write the values in order with put --sequential, or give the record of an ordinary key the field "version":0`, batch.operations[index].Key, version, latest)
 			batch.operations, batch.errorLine = batch.operations[:index], batch.lineNumbers[index]
 			batch.lineNumbers = batch.lineNumbers[:index]
 			break

@@ -138,11 +138,11 @@ func TestParseRecordNamesTheCause(t *testing.T) {
 		"key,value":                                              "expected a JSON object",
 		`{"key":"` + strings.Repeat("k", 1025) + `","value":""}`: "limit is 1024",
 	} {
-		if _, err := parseRecord([]byte(line), false); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, _, err := parseRecord([]byte(line), false); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.80q: error is %v, expected %q", line, err, expected)
 		}
 	}
-	operation, err := parseRecord([]byte(`{"key":"\ud83d\uDE00","found":true,"value_base64":"","version":7}`), false)
+	operation, _, err := parseRecord([]byte(`{"key":"\ud83d\uDE00","found":true,"value_base64":"","version":7}`), false)
 	if err != nil || operation.Key != "\U0001f600" || len(operation.Value) != 0 {
 		t.Errorf("operation is %+v and error is %v, expected a put of an empty value", operation, err)
 	}
@@ -155,4 +155,13 @@ func TestImportRefusesLaterSequentialKey(t *testing.T) {
 	records := fmt.Sprintf("{\"key\":%q,\"value\":\"\"}\n{\"key\":%q,\"value\":\"\"}\n", past, future)
 	runner.withInput(records).expectFailure(exitFinalError, "line 2: key \""+future+"\" is the sequential key", "import")
 	runner.expectOutput(past+"\n", "list", "log/")
+	// As list --json prints it for a key that was moved later.
+	moved := fmt.Sprintf(`{"key":%q,"value":"","version":%d}`, future, version+2e9)
+	runner.withInput(moved).expectFailure(exitFinalError, "is the sequential key", "import")
+
+	sample := kv.FormatSequentialKey("samples/", version+1e9)
+	record := fmt.Sprintf(`{"key":%q,"value":"0.5","version":%d}`+"\n", sample, runner.expectToken("put", sample, "0.5").Version)
+	runner.expectOutput(record, "export", "samples/")
+	runner.withInput(record).expectToken("import")
+	runner.withInput(fmt.Sprintf(`{"key":%q,"value":"","version":0}`, sample)).expectToken("import")
 }

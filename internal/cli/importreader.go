@@ -30,6 +30,8 @@ var escapePattern = regexp.MustCompile(`\\u(?i:d[89ab]..)\\u(?i:d[c-f]..)|(\\u(?
 type importBatch struct {
 	operations  []client.Operation
 	lineNumbers []int
+	// sequentialVersions has the version that names each operation's key, or 0 for an ordinary key.
+	sequentialVersions []uint64
 	// err ends the input. It concerns errorLine, which follows the operations.
 	err       error
 	errorLine int
@@ -47,9 +49,11 @@ func readImportBatches(input io.Reader, startLine int, yield func(importBatch) b
 			continue
 		}
 		var operation client.Operation
-		if operation, err = parseRecord(line, isUTF16); err != nil {
+		var sequentialVersion uint64
+		if operation, sequentialVersion, err = parseRecord(line, isUTF16); err != nil {
 			break
 		}
+		batch.sequentialVersions = append(batch.sequentialVersions, sequentialVersion)
 		batch.operations, batch.lineNumbers = append(batch.operations, operation), append(batch.lineNumbers, lineNumber)
 		byteCount += len(operation.Key) + len(operation.Value)
 		if len(batch.operations) == importBatchKeys || byteCount >= importBatchBytes {
@@ -71,36 +75,40 @@ func readImportBatches(input io.Reader, startLine int, yield func(importBatch) b
 	yield(batch)
 }
 
-// parseRecord returns the put of a line that is not empty.
-func parseRecord(line []byte, isUTF16 bool) (client.Operation, error) {
+// parseRecord returns the put of a line that is not empty, and the version that names its key if that may be a sequential one.
+func parseRecord(line []byte, isUTF16 bool) (operation client.Operation, sequentialVersion uint64, err error) {
 	if err := checkRecordText(line, isUTF16); err != nil {
-		return client.Operation{}, err
+		return operation, 0, err
 	}
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	record, err := decodeRecord(decoder)
 	if err != nil {
-		return client.Operation{}, describeJSONError(err)
+		return operation, 0, describeJSONError(err)
 	}
 	if decoder.InputOffset() < int64(len(line)) {
-		return client.Operation{}, errors.New("text follows the JSON object: expected one object on each line, and LF or CRLF line endings")
+		return operation, 0, errors.New("text follows the JSON object: expected one object on each line, and LF or CRLF line endings")
 	}
 	key, err := selectRecordField("key", record.Key, record.KeyBase64)
 	if err != nil {
-		return client.Operation{}, err
+		return operation, 0, err
 	}
 	value, err := selectRecordField("value", record.Value, record.ValueBase64)
 	if err != nil {
-		return client.Operation{}, err
+		return operation, 0, err
 	}
-	operation := client.PutOperation(string(key), value)
-	return operation, kv.ValidateOperation(&operation, 1, kv.OperationPut)
+	operation = client.PutOperation(string(key), value)
+	// No sequential key is written before the version that names it.
+	if version := parseSequentialVersion(operation.Key); record.Version == nil || version <= *record.Version {
+		sequentialVersion = version
+	}
+	return operation, sequentialVersion, kv.ValidateOperation(&operation, 1, kv.OperationPut)
 }
 
 // decodeRecord reads the fields one by one, because decoding into a struct ignores the case of their names, and keeps the last of repeated ones.
 func decodeRecord(decoder *json.Decoder) (record recordJSON, err error) {
 	// The entries of list --json have the last two too. Any other field, such as a TTL, would be lost silently.
 	names := [...]string{"key", "value", "key_base64", "value_base64", "found", "version"}
-	targets := [len(names)]any{&record.Key, &record.Value, &record.KeyBase64, &record.ValueBase64, new(bool), new(uint64)}
+	targets := [len(names)]any{&record.Key, &record.Value, &record.KeyBase64, &record.ValueBase64, new(bool), &record.Version}
 	for _, err = decoder.Token(); err == nil; {
 		var token json.Token
 		if token, err = decoder.Token(); err != nil || token == json.Delim('}') {
