@@ -74,6 +74,7 @@ func TestParseErrorNamesTheCause(t *testing.T) {
 		{"format = 1", "", `"format" is missing`},
 		{"format = 1", "format = 2\nshards = 4", "format is 2"},
 		{"9f3a6c1e02b4d7a8", "9f3a", `store_id is "9f3a"`},
+		{"fanout = 2", "# comment\rfanout = 2", "control character"},
 		{"fanout = 2", "fanout = 0", "fanout is 0"},
 		{"fanout = 2", `fanout = "two"`, "line 3"},
 		{"fanout = 2", "fanout = 2\nfanout = 3", "line 4"},

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -37,11 +38,20 @@ func ReadHostList(input io.Reader) ([]BrokerRange, error) {
 	return ranges, scanner.Err()
 }
 
-// newLineScanner accepts CRLF, and UTF-8 or UTF-16 with a byte order mark.
+// newLineScanner accepts LF, CRLF and CR as line endings, and UTF-8 or UTF-16 with a byte order mark.
 func newLineScanner(input io.Reader) *bufio.Scanner {
 	scanner := bufio.NewScanner(transform.NewReader(input, unicodeencoding.BOMOverride(transform.Nop)))
 	scanner.Buffer(nil, MaxBrokerCount*maxHostNameBytes)
+	scanner.Split(splitLine)
 	return scanner
+}
+
+// splitLine is bufio.ScanLines, except that a single CR also ends a line. Otherwise a comment would hide the lines after it.
+func splitLine(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if index := bytes.IndexAny(data, "\r\n"); index >= 0 && index+1 < len(data) && data[index] == '\r' && data[index+1] != '\n' {
+		return index + 1, data[:index], nil
+	}
+	return bufio.ScanLines(data, atEOF)
 }
 
 // ExpandHostList returns the names of a list such as "compute[01-64,70],login1".

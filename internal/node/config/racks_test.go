@@ -47,6 +47,7 @@ func TestReadSlurmTopology(t *testing.T) {
 	for _, test := range []struct{ name, contents, expected string }{
 		{"switches", slurmTopology, switches},
 		{"BOM and CRLF", "\ufeff" + strings.ReplaceAll(slurmTopology, "\n", "\r\n"), switches},
+		{"CR", strings.ReplaceAll(slurmTopology, "\n", "\r"), switches},
 		{"blocks", "BlockName=b1 Nodes=n[01-18]\nBlockName=empty\nBlockName=b2 Nodes=n[19-36]\nBlockSizes=18,36\n", "b1=n[01-18] b2=n[19-36]"},
 		{"empty switch", "SwitchName=s0 Nodes=n0\nSwitchName=s1 Level=0 Nodes=(null)\nSwitchName=top Nodes=n0 Switches=s[0-1]\n", "s0=n0"},
 		{"bare switch", "SwitchName=s0 Nodes = n0\nSwitchName=s1\nSwitchName=top Switches=s[0-1]\n", "s0=n0"},

@@ -64,7 +64,7 @@ func (t *slurmTopology) readFile(path string, includeDepth int) error {
 		// An empty line follows the last one, which may end in a backslash.
 		hasLine = scanner.Scan()
 		line, _, _ := strings.Cut(scanner.Text(), "#")
-		line, isContinued := strings.CutSuffix(strings.TrimRight(line, " \t\r"), `\`)
+		line, isContinued := strings.CutSuffix(strings.TrimRight(line, " \t"), `\`)
 		if statement.WriteString(line); isContinued {
 			continue
 		}
