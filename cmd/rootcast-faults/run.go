@@ -19,12 +19,12 @@ import (
 )
 
 type runOptions struct {
-	binary, previousBinary string
-	directory, mutation    string
-	firstSeed, seedCount   uint64
-	parallelCount          int
-	keepsFiles             bool
-	drivers                []string
+	binary, previousBinary   string
+	directory, mutation      string
+	firstSeed, seedCount     uint64
+	parallelCount            int
+	keepsFiles, checksLeases bool
+	drivers                  []string
 }
 
 func newRunCommand() *cobra.Command {
@@ -48,6 +48,7 @@ func newRunCommand() *cobra.Command {
 	flags.Uint64Var(&options.seedCount, "count", 1, "`COUNT` of consecutive seeds")
 	flags.IntVar(&options.parallelCount, "parallel", 1, "`COUNT` of concurrent runs")
 	flags.BoolVar(&options.keepsFiles, "keep-files", false, "keep the logs and history of runs that pass, too")
+	flags.BoolVar(&options.checksLeases, "leases", false, "inject one lasting fault, which must cost no live client its lease; 60 seeds have all")
 	flags.StringArrayVar(&options.drivers, "driver", nil, "`COMMAND` that runs a session of the C or Python client, such as clients/tests/driver.py; repeatable")
 	return command
 }
@@ -92,6 +93,9 @@ func (o *runOptions) runSeeds(ctx context.Context, output *log.Logger) error {
 func (o *runOptions) runSeed(ctx context.Context, seed uint64, parentDirectory string, output *log.Logger) bool {
 	defer startWatchdog(fmt.Sprintf("seed %d", seed), watchdogTimeout).Stop()
 	plan, directory, startTime := faults.NewPlan(seed), filepath.Join(parentDirectory, fmt.Sprint(seed)), time.Now()
+	if o.checksLeases {
+		plan = faults.NewLeasePlan(seed)
+	}
 	result, err := faults.Run(ctx, plan, faults.Options{
 		Binary: o.binary, PreviousBinary: o.previousBinary, Directory: directory, Mutation: mutation.Fault(o.mutation), KeepsFiles: o.keepsFiles,
 		Drivers: o.drivers,
@@ -101,8 +105,8 @@ func (o *runOptions) runSeed(ctx context.Context, seed uint64, parentDirectory s
 		for _, driver := range o.drivers {
 			driverFlags = fmt.Appendf(driverFlags, " --driver %q", driver)
 		}
-		output.Printf("FAIL seed %d: %v\nfiles: %s\nreplay: rootcast-faults run --binary %q --previous-binary %q --mutation %q --seed %d%s",
-			seed, err, directory, o.binary, o.previousBinary, o.mutation, seed, driverFlags)
+		output.Printf("FAIL seed %d: %v\nfiles: %s\nreplay: rootcast-faults run --binary %q --previous-binary %q --mutation %q --leases=%t --seed %d%s",
+			seed, err, directory, o.binary, o.previousBinary, o.mutation, o.checksLeases, seed, driverFlags)
 		return false
 	}
 	output.Printf("ok   seed %d: %d members, %.1f s, recovery %.1f s, %s",

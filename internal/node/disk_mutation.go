@@ -13,6 +13,8 @@ import (
 	"holloway.example/rootcast/internal/platform/mutation"
 )
 
+const hungDiskPollInterval = 10 * time.Millisecond
+
 // newDataFS returns the real file system, with the disk faults of mutation.Injection.
 func newDataFS() vfs.FS {
 	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -20,6 +22,9 @@ func newDataFS() vfs.FS {
 			return nil
 		}
 		injection := mutation.GetInjection()
+		for ; injection.IsDiskHung; injection = mutation.GetInjection() {
+			time.Sleep(hungDiskPollInterval)
+		}
 		time.Sleep(injection.DiskDelay)
 		if rand.Float64() < injection.DiskErrorRate {
 			return syscall.EIO

@@ -23,6 +23,8 @@ type Rule struct {
 	Latency   time.Duration
 	// TimePerByte limits the bandwidth of each connection.
 	TimePerByte time.Duration
+	// MaxChunkBytes, unless zero, blocks a stream at its first read of more bytes, as a wrong MTU does.
+	MaxChunkBytes int
 }
 
 // Network is a set of loopback TCP proxies, one for each node and each peer that it dials.
@@ -160,7 +162,7 @@ func (n *Network) forwardStream(ctx context.Context, input, output net.Conn, sen
 // waitForDelivery waits until the rules let next arrive, and returns false if ctx ends first.
 func (n *Network) waitForDelivery(ctx context.Context, sender, receiver string, next chunk) bool {
 	for {
-		combined, ruleRemoved := n.combineRules(sender, receiver)
+		combined, ruleRemoved := n.combineRules(sender, receiver, len(next.data))
 		var elapsed <-chan time.Time
 		if !combined.IsBlocked {
 			delay := max(time.Until(next.readTime.Add(combined.Latency)), combined.TimePerByte*time.Duration(len(next.data)))
@@ -179,12 +181,12 @@ func (n *Network) waitForDelivery(ctx context.Context, sender, receiver string, 
 	}
 }
 
-func (n *Network) combineRules(sender, receiver string) (combined Rule, ruleRemoved <-chan struct{}) {
+func (n *Network) combineRules(sender, receiver string, byteCount int) (combined Rule, ruleRemoved <-chan struct{}) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, active := range n.rules {
 		if active.Matches(sender, receiver) {
-			combined.IsBlocked = combined.IsBlocked || active.IsBlocked
+			combined.IsBlocked = combined.IsBlocked || active.IsBlocked || active.MaxChunkBytes > 0 && byteCount > active.MaxChunkBytes
 			combined.Latency += active.Latency
 			combined.TimePerByte += active.TimePerByte
 		}

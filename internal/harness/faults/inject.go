@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/cli/devcluster"
 	"holloway.example/rootcast/internal/platform/poll"
 )
@@ -24,6 +25,10 @@ type activeFault struct {
 // runSequence injects faults in order, until ctx ends.
 func (r *runner) runSequence(ctx context.Context, sequenceIndex int, faults []Fault) {
 	for index, fault := range faults {
+		var leases []*client.Lease
+		if r.plan.ChecksLeases {
+			leases = r.grantLeases(ctx)
+		}
 		if poll.Sleep(ctx, fault.Delay); ctx.Err() != nil {
 			return
 		}
@@ -33,6 +38,7 @@ func (r *runner) runSequence(ctx context.Context, sequenceIndex int, faults []Fa
 		r.logEvent("begin %v: %s", fault, active.target.Name)
 		active.injectFault(ctx)
 		r.logEvent("end %s: %s", fault.Kind, active.target.Name)
+		active.checkLeases(ctx, leases)
 		if fault.Inspect != nil {
 			fault.Inspect(r.load.monitor.getStatus())
 		}
@@ -68,6 +74,10 @@ func (f *activeFault) injectFault(ctx context.Context) {
 		f.reportFailure(f.target.Resume())
 	case Isolate, BlockOutput, BlockInput, Split, BlockLink, SlowLinks, ResetConnection:
 		f.impairNetwork(ctx)
+	case BlockToParent, BlockFromParent, DropLargePackets, DropLargeToParent, DropLargeFromParent:
+		f.impairPath(ctx)
+	case HangDisks:
+		f.hangDisks(ctx)
 	case SlowOutput:
 		defer f.network.AddRule(&devcluster.Rule{Matches: f.isFromTarget, Latency: slowOutputLatency})()
 		poll.Sleep(ctx, f.Duration)

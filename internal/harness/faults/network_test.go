@@ -92,3 +92,14 @@ func TestLatencyDelaysDataUntilItIsRemoved(t *testing.T) {
 	heal()
 	expectRead(t, a, testTimeout, "1", nil)
 }
+
+func TestLargeWriteBlocksItsStream(t *testing.T) {
+	proxies, a, b := connectThroughProxy(t)
+	heal := proxies.AddRule(&devcluster.Rule{Matches: matchBoundary("a"), MaxChunkBytes: 1})
+	sendText(t, a, "1")
+	expectRead(t, b, testTimeout, "1", nil)
+	sendText(t, a, "23")
+	expectRead(t, b, silenceDuration, "", os.ErrDeadlineExceeded)
+	heal()
+	expectRead(t, b, testTimeout, "2", nil)
+}

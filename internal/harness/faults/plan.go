@@ -56,6 +56,16 @@ const (
 	LargeCommits        Kind = "large-commits" // no fault: the load also sends commits that the leader stages
 )
 
+// The kinds that only NewLeasePlan uses. The parent of a follower is the leader.
+const (
+	HangDisks           Kind = "hang-disks"             // no write or sync of a majority ends
+	BlockToParent       Kind = "block-to-parent"        // nothing from the target reaches its parent
+	BlockFromParent     Kind = "block-from-parent"      // nothing from its parent reaches the target
+	DropLargePackets    Kind = "drop-large-packets"     // a wrong MTU at the target's port
+	DropLargeToParent   Kind = "drop-large-to-parent"   // the same for one direction of one link
+	DropLargeFromParent Kind = "drop-large-from-parent" // the same for the other direction
+)
+
 // Upgrade restarts every node from Options.Binary within about Duration. Only NewUpgradePlan uses it.
 const Upgrade Kind = "upgrade"
 
@@ -121,6 +131,10 @@ type Plan struct {
 	StartsOnPreviousRelease bool
 	// AbandonsArrivals is that of LoadConfig.
 	AbandonsArrivals bool
+	// ChecksLeases requires that a lease on each broker outlasts each fault. See checkLeases.
+	ChecksLeases bool
+	// IsQuiet starts the load only after the faults.
+	IsQuiet bool
 }
 
 // String describes the plan in several lines.
@@ -128,6 +142,9 @@ func (p Plan) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "seed %d: %d members %q with GOMAXPROCS=%d; %d brokers %q with fanout %d\n",
 		p.Seed, p.MemberCount, p.MemberArguments, p.MemberProcCount, p.BrokerCount, p.BrokerArguments, p.Fanout)
+	if p.IsQuiet {
+		text.WriteString("the load starts after the faults\n")
+	}
 	for index, sequence := range p.Sequences {
 		for _, fault := range sequence {
 			fmt.Fprintf(&text, "sequence %d: after %v, %v\n", index, fault.Delay, fault)

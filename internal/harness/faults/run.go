@@ -188,13 +188,18 @@ func (r *runner) listEndpoints() []string {
 // runFaults runs the load from its start to the final listing.
 func (r *runner) runFaults(ctx context.Context) (recoveryTime time.Duration) {
 	r.reportFailure(r.load.monitor.waitForStatus(ctx, checkMembersServe))
-	r.load.Start()
+	if !r.plan.IsQuiet {
+		r.load.Start()
+	}
 	var sequences sync.WaitGroup
 	for index, sequence := range r.plan.Sequences {
 		sequences.Go(func() { r.runSequence(ctx, index, sequence) })
 	}
 	sequences.Wait()
 	r.logEvent("all faults have ended")
+	if r.plan.IsQuiet {
+		r.load.Start()
+	}
 	recoveryTime, err := r.load.Finish(ctx)
 	r.reportFailure(err)
 	r.logEvent("the load has ended")

@@ -162,7 +162,7 @@ func (p *PendingAppend) Finish(isDurable bool) error {
 // isFaultInjected reports whether a fault test needs writes to pass through the vfs.File.
 func isFaultInjected() bool {
 	injection := mutation.GetInjection()
-	return injection.DiskDelay != 0 || injection.DiskErrorRate != 0 || mutation.Enabled(mutation.AcknowledgeBeforeSync)
+	return injection.DiskDelay != 0 || injection.IsDiskHung || injection.DiskErrorRate != 0 || mutation.Enabled(mutation.AcknowledgeBeforeSync)
 }
 
 // allocatePages returns byteCount bytes that start at a page boundary.

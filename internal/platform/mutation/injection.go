@@ -11,6 +11,8 @@ const InjectionVariable = "ROOTCAST_INJECTION_FILE"
 type Injection struct {
 	// DiskDelay delays each write and sync in the data directory.
 	DiskDelay time.Duration
+	// IsDiskHung makes such an operation wait until it is false again.
+	IsDiskHung bool
 	// DiskErrorRate is the probability that such an operation fails with EIO.
 	DiskErrorRate float64
 	// ClockOffset is added to the clock of the event loops, as a suspension would be. It must never decrease.
