@@ -3,6 +3,7 @@ package member
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/raftnode"
@@ -66,5 +67,23 @@ func TestFullFollowerLoadsCheckpointFromDisk(t *testing.T) {
 				t.Errorf("the follower has digest %x after %d recoveries, and the leader %x", follower.snapshot.Digest, counters.Recoveries.Load(), leader.snapshot.Digest)
 			}
 		})
+	}
+}
+
+func TestLeaderThatLoadsCheckpointHandsOver(t *testing.T) {
+	c, leader, follower := startWithAbsentFollower(t)
+	follower.memory = fullMemory{}
+	follower.start()
+	c.waitUntil("the transfer starts", func() bool {
+		return follower.replica.supervisor.Node != nil && follower.replica.supervisor.Node.Receiver.Current != nil
+	})
+	node := follower.replica.supervisor.Node
+	follower.replica.disk.Pipeline.Do(func() { c.world.AddWorkTime(time.Minute) }, nil)
+	c.waitUntil("the load starts", func() bool { return node.Receiver.IsLoading })
+	leader.put("later", nil)
+	leader.loop.Post(func() { leader.replica.supervisor.Node.HandOverTo(node.RaftID) })
+	c.waitUntil("the follower leads", node.IsLeader)
+	if c.world.Run(2 * time.Second); node.IsLeader() || !node.Receiver.IsLoading {
+		t.Errorf("IsLeader is %t and IsLoading %t after 2 s, expected false and true", node.IsLeader(), node.Receiver.IsLoading)
 	}
 }

@@ -364,3 +364,15 @@ func TestLeaderStaysIfAllLinksStallAlike(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeCommitOutlastsAbandonedHandover(t *testing.T) {
+	c, leader := startWithLimitedMachines(t, 4e6, 4e6)
+	stopped, node := c.listOthers(leader)[0], leader.replica.supervisor.Node
+	stoppedID := stopped.replica.supervisor.Node.RaftID
+	stopped.kill(false)
+	large := leader.propose("key", make([]byte, 4*largeValueBytes))
+	c.world.Run(200 * time.Millisecond)
+	leader.loop.Post(func() { node.HandOverTo(stoppedID) })
+	_, err := large.waitForResult()
+	c.requireNoError(err)
+}

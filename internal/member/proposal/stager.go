@@ -253,9 +253,7 @@ func (s *Stager) ProposeFragments(log Log, commitIndex, appliedIndex uint64, now
 		}
 		index, err := log.ProposeFragment(part)
 		if err != nil {
-			staged.Refused(err)
-			s.removeCommit(s.current)
-			continue
+			return // The cause either passes or ends the term, and a refusal would make every client send its commit again.
 		}
 		s.CongestionWindow.RecordSent(len(part.Data))
 		staged.proposedBytes, entry.index = end, index

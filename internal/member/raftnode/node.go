@@ -170,6 +170,10 @@ func (n *Node) Tick() {
 	if isStalled := n.appender.Tick(n.HardState.GetCommit()); isStalled {
 		n.election.transferLeadership(base.ReasonStalledDisk)
 	}
+	// Such a member must be able to win, since it may have the longest log. But it can neither serve nor expire a lease.
+	if n.Receiver.IsLoading && n.TickCount%base.RetryTicks == 0 {
+		n.election.transferLeadership(base.ReasonSlow)
+	}
 	n.progress.tick(n.Applies.Unapplied.GetLastIndex())
 	isBusy := n.appender.GetWriteTicks() >= base.ElectionTicks || n.Receiver.IsWriting() || n.isApplyBehind()
 	n.stall.tick(n.Log.EndIndex, n.options.Recovery.IsRecovered() && !isBusy)

@@ -59,6 +59,8 @@ type proposer struct {
 
 	// stagingTime is when the stager last held a commit. It is often empty while a follower forwards the next one.
 	stagingTime time.Duration
+	// nextFragmentTick is when the stager may repeat a fragment that was refused.
+	nextFragmentTick int
 	// withdrawnTags holds the withdrawals since the last flush.
 	withdrawnTags []uint64
 }
@@ -230,6 +232,9 @@ func (p *proposer) proposeGroup(group []proposal.Batch) error {
 // ProposeFragment implements proposal.Log.
 func (p *proposer) ProposeFragment(batch proposal.Batch) (uint64, error) {
 	err := p.proposeGroup([]proposal.Batch{batch})
+	if err != nil {
+		p.nextFragmentTick = p.TickCount + 1
+	}
 	for _, peer := range p.network.Peers {
 		if err == nil && p.hasSentLog(peer) {
 			peer.Bulk.RecordFragment(len(batch.Data))
@@ -245,7 +250,7 @@ func (p *proposer) hasSentLog(peer *peernet.Peer) bool {
 // GetFragmentBytes implements proposal.Log. It keeps at most two full entries uncommitted, which bounds the time of a flush and of a sync.
 func (p *proposer) GetFragmentBytes() int {
 	uncommittedBytes := p.unapplied.MeasureUncommitted(p.HardState.GetCommit())
-	if uncommittedBytes >= 2*base.MaxEntryBytes {
+	if uncommittedBytes >= 2*base.MaxEntryBytes || p.TickCount < p.nextFragmentTick {
 		return 0
 	}
 	byteCount := p.findQuorumValue(func(voter *peernet.Peer) int {
