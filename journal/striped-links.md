@@ -22,6 +22,7 @@ Raft refuses an append that overtakes another, and the pacer of large commits ne
 append that took a stripe. The follower copies only the frames that arrive early. Sequence numbers were dropped on paper, because the dialer closes all four connections together, and uses none before its first pong.
 
 - A stripe is an ordinary link, with its own pings and timeout. Once it is in use, its failure is one of the bulk link. A stripe that cannot connect does no harm.
+- A stripe whose ping has waited for 1.7 s has failed too, if another answers within 0.4 s. It would otherwise delay the whole link for as long as any bytes arrive.
 - The stripes open when a tick finds unwritten appends, which means that the socket is full. They stay open until the bulk link closes.
 - They are used only after a tick in which the links wrote 512 KiB, which is 10 MB/s. [Below](#slow-links) is why.
 - Only packed appends of at least 16 KiB take them, so the fragments of large commits and the rules for slow links keep their one connection.

@@ -2,6 +2,7 @@ package peernet
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"holloway.example/rootcast/internal/member/base"
@@ -23,6 +24,8 @@ const (
 	// its window to the queue of the machine's link, and on a slower one that delays heartbeats and replies by seconds.
 	minTickBytes = 512 << 10
 )
+
+var errSlowStripe = errors.New("one stripe is much slower than another")
 
 func (c Channel) isStripe() bool { return c >= channelFirstStripe && c < channelProbe }
 
@@ -65,6 +68,22 @@ func (p *Peer) tickStripes() {
 			stripe.Dial()
 		}
 	}
+	if s.hasSlowStripe() {
+		p.Bulk.HandleClose(errSlowStripe)
+	}
+}
+
+// hasSlowStripe reports whether one stripe is backlogged while another answers promptly. All frames of the
+// bulk link wait for the first, and new connections may take other paths.
+func (s *stripeSet) hasSlowStripe() bool {
+	var hasSlow, hasFast bool
+	for index := range s.links {
+		if stripe := &s.links[index]; stripe.hasPong() {
+			hasSlow = hasSlow || stripe.IsBacklogged()
+			hasFast = hasFast || stripe.pacer.MeasureDelay(stripe.network.Loop.Now()) < stripe.network.Config.GetElectionTimeout()
+		}
+	}
+	return hasSlow && hasFast
 }
 
 func (p *Peer) closeStripes() {

@@ -10,6 +10,7 @@ import (
 
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/event/simulated"
 )
 
@@ -31,6 +32,7 @@ func newStripeFixture(t *testing.T, seed uint64) *stripeFixture {
 	f := &stripeFixture{t: t, world: simulated.NewWorld(seed)}
 	f.world.NetworkLatency = func(_, _ string) time.Duration { return time.Duration(1+f.world.Random.IntN(30)) * time.Millisecond }
 	f.dialer, f.acceptor = newTestNetwork(f.world, "a", 1), newTestNetwork(f.world, "b", 1)
+	f.dialer.Config.TickInterval = base.DefaultTickInterval
 	connectNetworks(f.world, f.dialer, f.acceptor)
 	f.dialer.Consensus, f.acceptor.Consensus = f, f
 	return f
@@ -134,13 +136,31 @@ func TestEarlierRevisionGetsNoStripes(t *testing.T) {
 	f.requireStripeCount(0)
 }
 
+// slowConn passes five frames a second, and holds the others as a socket's buffer would.
+type slowConn struct {
+	event.Conn
+	loop     event.Loop
+	freeTime time.Duration
+}
+
+func (c *slowConn) Send(frame []byte) { c.SendParts(frame, nil, nil) }
+
+func (c *slowConn) SendParts(head, shared, tail []byte) {
+	frame := slices.Concat(head, shared, tail)
+	c.freeTime = max(c.freeTime, c.loop.Now()) + 200*time.Millisecond
+	c.loop.NewTimer(func() { c.Conn.Send(frame) }).Reset(c.freeTime - c.loop.Now())
+}
+
 func TestFaultOfAnyConnectionIsLossOfBulkLink(t *testing.T) {
 	for name, injectFault := range map[string]func(dialed, accepted *Peer){
 		"acceptor closes a stripe":      func(_, accepted *Peer) { accepted.Inbound[channelFirstStripe].HandleClose(nil) },
 		"acceptor closes the bulk link": func(_, accepted *Peer) { accepted.Inbound[ChannelBulk].HandleClose(nil) },
 		"stripe is silent":              func(dialed, _ *Peer) { dialed.stripes.links[1].Conn = discardingConn{dialed.stripes.links[1].Conn} },
-		"marker names no stripe":        func(dialed, _ *Peer) { dialed.Bulk.Send([]byte{byte(FrameStripeMarker), byte(channelCount)}) },
-		"marker is empty":               func(dialed, _ *Peer) { dialed.Bulk.Send([]byte{byte(FrameStripeMarker)}) },
+		"stripe is slow": func(dialed, _ *Peer) {
+			dialed.stripes.links[1].Conn = &slowConn{Conn: dialed.stripes.links[1].Conn, loop: dialed.Bulk.network.Loop}
+		},
+		"marker names no stripe": func(dialed, _ *Peer) { dialed.Bulk.Send([]byte{byte(FrameStripeMarker), byte(channelCount)}) },
+		"marker is empty":        func(dialed, _ *Peer) { dialed.Bulk.Send([]byte{byte(FrameStripeMarker)}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(2) {
