@@ -11,6 +11,7 @@ import (
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/cli/devcluster"
 	"holloway.example/rootcast/internal/harness/checker"
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/platform/poll"
 )
 
@@ -59,9 +60,13 @@ func (r *runner) grantLeases(ctx context.Context) (leases []*client.Lease) {
 	ctx, cancel := context.WithTimeout(ctx, r.load.config.RecoveryTimeout)
 	defer cancel()
 	for _, direct := range r.load.directClients {
-		lease, err := direct.NewSession().GrantLease(ctx, leaseTTL)
+		// The history must explain the versions of the grant and of its expiry.
+		request := checker.Request{Kind: checker.KindLeaseCommit, Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationGrantLease, TTL: leaseTTL}}}}
+		session, grant := direct.NewSession(), r.load.recorder.Begin(r.load.allocateSessionID(), request, r.load.config.RecoveryTimeout)
+		r.load.executeCall(session, grant)
+		lease, err := session.ResumeLease(ctx, client.LeaseID(grant.Token.Version))
 		if err != nil {
-			r.reportFailure(fmt.Errorf("grant a lease: %w", err))
+			r.reportFailure(fmt.Errorf("first renewal of a lease whose grant had the error %q: %w", grant.Error, err))
 			return nil
 		}
 		leases = append(leases, lease)
