@@ -144,3 +144,18 @@ func TestIdleStagerBoundsTheCostOfUnappliedCommits(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogOfSmallCommitsIsNotChargedToLargeOne(t *testing.T) {
+	const backlogTime = 100 * time.Millisecond
+	stager, log, now := Stager{CongestionWindow: new(flow.CongestionWindow)}, new(recordingLog), time.Hour
+	stager.Stage(Batch{Data: statemachine.AppendCommit(nil, 1, make([]byte, 200_000))})
+	stager.ProposeFragments(log, 0, 0, now)
+	index := uint64(len(log.entryBytes))
+	stager.ProposeFragments(log, index, 0, now)
+	now += backlogTime
+	stager.ProposeFragments(log, index, index, now)
+	now += backlogTime
+	if stager.CongestionWindow.ObserveProposal(now); !stager.CongestionWindow.MayApplyLarge(now) {
+		t.Errorf("large commits pause for over %s after one that waited that long for its apply", backlogTime)
+	}
+}

@@ -19,8 +19,9 @@ const (
 	// No large commit is completed while the estimated time of the unapplied ones has reached maxUnappliedTime, even in an idle store:
 	// the next small commit or renewal waits for all of them.
 	maxUnappliedTime = 500 * time.Millisecond
-	// An apply that takes longer than these was stalled by something other than its commit. The pause after it must not multiply that stall.
-	maxApplyTimePerByte, maxApplyTime = time.Microsecond, time.Second
+	// An apply that takes longer than maxApplyTime, or maxApplyFactor times its estimate, has waited for something other than its
+	// commit, such as a backlog of small ones. The pause after it must not multiply that wait.
+	maxApplyFactor, maxApplyTime = 4, time.Second
 )
 
 // ErrWithdrawn refuses a commit for WithdrawCommit.
@@ -200,7 +201,8 @@ func (s *Stager) observeProgress(commitIndex, appliedIndex uint64, now time.Dura
 		entry := s.unapplied[0]
 		s.unapplied, s.unappliedBytes, s.unappliedTime = s.unapplied[1:], s.unappliedBytes-entry.byteCount, s.unappliedTime-entry.applyTime
 		if entry.isLast {
-			s.CongestionWindow.ObserveLargeApply(min(now-entry.commitTime, time.Duration(entry.byteCount)*maxApplyTimePerByte, maxApplyTime), now)
+			estimate := entry.applyTime + txn.Cost{CopiedBytes: entry.byteCount}.EstimateTime()
+			s.CongestionWindow.ObserveLargeApply(min(now-entry.commitTime, maxApplyFactor*estimate, maxApplyTime), now)
 		}
 	}
 }
