@@ -159,3 +159,17 @@ func TestBacklogOfSmallCommitsIsNotChargedToLargeOne(t *testing.T) {
 		t.Errorf("large commits pause for over %s after one that waited that long for its apply", backlogTime)
 	}
 }
+
+func TestCommittedFragmentsLeaveTheCongestionWindow(t *testing.T) {
+	stager, log, now := Stager{CongestionWindow: new(flow.CongestionWindow)}, new(recordingLog), time.Hour
+	stager.CongestionWindow.ObserveProposal(now)
+	for tag := range uint64(2) {
+		stager.Stage(Batch{Data: statemachine.AppendCommit(nil, tag, make([]byte, 200_000))})
+	}
+	for range 100 {
+		stager.ProposeFragments(log, uint64(len(log.entryBytes)), 0, now)
+	}
+	if count := len(stager.commitsByTag); count != 1 {
+		t.Errorf("%d commits are incomplete while nothing is applied, expected 1", count)
+	}
+}

@@ -56,6 +56,8 @@ type Stager struct {
 	unapplied      []stagedEntry
 	unappliedBytes int
 	unappliedTime  time.Duration
+	// uncommittedBytes is the sum of fragmentBytes over the entries without a commitTime.
+	uncommittedBytes int
 	// LastSmallIndex is that of the newest entry of small commits in term.
 	LastSmallIndex uint64
 	// refusals holds, oldest first, the errors of commits that did not fit. Each is sent when a commit leaves, or
@@ -78,13 +80,13 @@ type stagedCommit struct {
 	proposedBytes int
 }
 
-// stagedEntry has its own size, or the size and the estimated time of the whole commit if it completes one.
+// stagedEntry has its own size in fragmentBytes. So does byteCount, unless it completes a commit, whose size and estimated time it then has.
 type stagedEntry struct {
-	index      uint64
-	byteCount  int
-	applyTime  time.Duration
-	isLast     bool
-	commitTime time.Duration // zero while it is uncommitted
+	index                    uint64
+	byteCount, fragmentBytes int
+	applyTime                time.Duration
+	isLast                   bool
+	commitTime               time.Duration // zero while it is uncommitted
 }
 
 // Stage reports whether proposed is large, in which case it has taken it.
@@ -164,7 +166,7 @@ func (s *Stager) RefuseCommits(err error) {
 		s.current.Refused(err)
 		s.removeCommit(s.current)
 	}
-	s.unapplied, s.unappliedBytes, s.unappliedTime = nil, 0, 0
+	s.unapplied, s.unappliedBytes, s.unappliedTime, s.uncommittedBytes = nil, 0, 0, 0
 }
 
 // WithdrawCommit reports whether it has refused the commit. One with fragments in the log or at the leader is completed, so that they are not wasted.
@@ -191,6 +193,7 @@ func (s *Stager) observeProgress(commitIndex, appliedIndex uint64, now time.Dura
 		entry := &s.unapplied[index]
 		if entry.commitTime == 0 && entry.index <= commitIndex {
 			entry.commitTime = now
+			s.uncommittedBytes -= entry.fragmentBytes
 		}
 		// Small commits that wait for this apply fill the brokers' windows, so the lack of new ones does not mean an idle store.
 		if entry.isLast && entry.commitTime != 0 && entry.index < s.LastSmallIndex {
@@ -226,6 +229,17 @@ func (s *Stager) ForwardFragment(maxBytes int, forward func(batch Batch, start, 
 	return true
 }
 
+// mayComplete reports whether the state machine has room for a further large commit.
+func (s *Stager) mayComplete(now time.Duration) bool {
+	completedBytes := 0
+	for _, entry := range s.unapplied {
+		if entry.isLast {
+			completedBytes += entry.byteCount
+		}
+	}
+	return s.unappliedTime < maxUnappliedTime && s.CongestionWindow.MayApplyLarge(now) && s.CongestionWindow.RequestStagedBytes(completedBytes, now) > 0
+}
+
 // ProposeFragments proposes what the congestion window and the links allow.
 func (s *Stager) ProposeFragments(log Log, commitIndex, appliedIndex uint64, now time.Duration) {
 	s.observeProgress(commitIndex, appliedIndex, now)
@@ -235,13 +249,14 @@ func (s *Stager) ProposeFragments(log Log, commitIndex, appliedIndex uint64, now
 			return
 		}
 		staged := s.current
-		if s.CongestionWindow.RequestStagedBytes(s.unappliedBytes, now) == 0 {
+		// Committed fragments load no link. They may wait long behind the apply of small commits.
+		if s.CongestionWindow.RequestStagedBytes(s.uncommittedBytes, now) == 0 || s.unappliedBytes >= flow.MaxCongestionWindowBytes {
 			return
 		}
 		// Two fragments in flight keep the network busy while one is synced.
 		end := min(staged.proposedBytes+min(s.CongestionWindow.GetLimit(now)/2, maxBytes), len(staged.Data))
-		entry := stagedEntry{byteCount: end - staged.proposedBytes, isLast: end == len(staged.Data)}
-		if entry.isLast && (s.unappliedTime >= maxUnappliedTime || !s.CongestionWindow.MayApplyLarge(now)) {
+		entry := stagedEntry{byteCount: end - staged.proposedBytes, fragmentBytes: end - staged.proposedBytes, isLast: end == len(staged.Data)}
+		if entry.isLast && !s.mayComplete(now) {
 			return
 		}
 		part := Batch{Data: staged.Data}
@@ -258,7 +273,7 @@ func (s *Stager) ProposeFragments(log Log, commitIndex, appliedIndex uint64, now
 			return // The cause either passes or ends the term, and a refusal would make every client send its commit again.
 		}
 		s.CongestionWindow.RecordSent(len(part.Data))
-		staged.proposedBytes, entry.index = end, index
+		staged.proposedBytes, entry.index, s.uncommittedBytes = end, index, s.uncommittedBytes+entry.fragmentBytes
 		s.unapplied, s.unappliedBytes, s.unappliedTime = append(s.unapplied, entry), s.unappliedBytes+entry.byteCount, s.unappliedTime+entry.applyTime
 		if entry.isLast {
 			s.removeCommit(s.current)
