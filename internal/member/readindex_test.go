@@ -27,3 +27,19 @@ func TestMisdirectedReadIndexClosesNoConnection(t *testing.T) {
 		t.Errorf("the connection from %s to the leader was closed", followers[1].name)
 	}
 }
+
+func TestReadIndexOutlastsItsTimeoutWhileAnswersArrive(t *testing.T) {
+	c, leader := startQuietCluster(t, 1, 3)
+	follower, delay := c.listOthers(leader)[0], time.Duration(0)
+	c.world.NetworkLatency = func(from, to string) time.Duration {
+		if from == leader.name && to == follower.name {
+			return delay
+		}
+		return time.Millisecond
+	}
+	for delay < 1200*time.Millisecond {
+		delay += 100 * time.Millisecond
+		_, err := follower.confirm()
+		c.requireNoError(err)
+	}
+}

@@ -26,9 +26,9 @@ type confirmer struct {
 	waiters []confirmation // in order of arrival
 	// Requests in [answeredID, NextID) are unanswered. The IDs start at random, so
 	// that an answer to an earlier process matches nothing.
-	answeredID, nextID uint64
-	sendTick           int
-	isRetryDue         bool
+	answeredID, nextID   uint64
+	sendTick, answerTick int
+	isRetryDue           bool
 }
 
 type confirmation struct {
@@ -75,7 +75,7 @@ func (c *confirmer) finishConfirmations(state raft.ReadState) {
 	if id < c.answeredID || id >= c.nextID {
 		return
 	}
-	c.answeredID = id + 1
+	c.answeredID, c.answerTick = id+1, c.TickCount
 	count := 0
 	for ; count < len(c.waiters) && c.waiters[count].firstID <= id; count++ {
 		c.waiters[count].done(state.Index, nil)
@@ -91,9 +91,10 @@ func (c *confirmer) failConfirmations(count int, err error) {
 	c.waiters = slices.Delete(c.waiters, 0, count)
 }
 
+// tick fails a caller only after readTimeoutTicks without any answer. Answers to earlier requests show a slow leader, not a lost majority.
 func (c *confirmer) tick() {
 	count := 0
-	for count < len(c.waiters) && c.TickCount-c.waiters[count].tick >= readTimeoutTicks {
+	for count < len(c.waiters) && c.TickCount-max(c.waiters[count].tick, c.answerTick) >= readTimeoutTicks {
 		count++
 	}
 	c.failConfirmations(count, base.ErrNoQuorum)
