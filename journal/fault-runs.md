@@ -186,6 +186,14 @@ tag `mutation` compiles the hooks.
 
 The simulation's tests require that each is caught, and so does `test/faults` for all but the last two. Only `test/faults` requires it of `skip-withdrawal`.
 
+### Leases under one lasting fault
+
+The faults above last up to 3 s, so none could cost a lease. `--leases` runs one fault for 12 s, and checks a lease of 10 s on every broker. The proxies model a wrong MTU by
+holding a stream at its first read of more than 1,400 or 8,000 bytes. Only the second size lets a new connection complete its handshake.
+
+A renewal that waits in the log during hung disks keeps its lease whatever the clock does, so that fault also checks leases which nobody renews.
+A quiet run still polls the status, and sends one large commit through each broker when large packets are dropped.
+
 ### The promise audit
 
 - `TestPromisesHoldUnderFaults` drives the Go client, the command line, the Redis gateway and `exec` while members and
