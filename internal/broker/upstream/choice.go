@@ -69,7 +69,7 @@ func (u *Upstream) updateLinks() {
 	switch {
 	case health == healthy:
 		u.dialCount, u.nextDialTime = 0, 0
-		delay -= u.parent.measureSilence()
+		delay = u.parent.getSilenceLimit() - u.parent.measureSilence()
 		// During an election, parent.leaderName is empty, so getRank cannot rank the leader last.
 		if len(u.candidates) == 0 && now >= u.nextRebalance && pause == 0 {
 			u.dialPreferredParent()
@@ -280,6 +280,9 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		u.confirmStore(l)
 	default:
 		reason := u.countParentChange(l)
+		if u.parent != nil {
+			u.silenceLimit.recordSilence(u.parent.measureSilence(), u.loop.Now())
+		}
 		// The commits in flight to the leader do not depend on the parent.
 		var leader *Link
 		if l.store == u.head.Store {
@@ -297,6 +300,7 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		u.parent, u.leader, u.rebalanceCount, u.outage = l, leader, 0, outageSearch{}
 		u.recordQuorumTime()
 		u.standbys.clearGains()
+		u.standbys.standbys[l.parentIndex].stallCount = 0
 		u.scheduleRebalance()
 		u.config.Logger.Info("connected to parent", "parent", l.GetParentName(), "store", l.store.String(),
 			"version", welcome.Head.Root.Version, "reason", reason.String())

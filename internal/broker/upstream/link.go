@@ -69,6 +69,7 @@ type dialer struct {
 	observer           linkObserver
 	answerQuery        QueryHandler
 	nextRefusalLogTime time.Duration
+	silenceLimit       silenceLimit
 	grantUsers         []uint32 // of the last SubscribeUsers
 	// The remaining fields are scratch space.
 	codec    wire.Codec
@@ -139,8 +140,9 @@ type Link struct {
 	replacedFailure *pathFailure
 	// minVersion is what the peer must have to replace a parent that works: this broker's version at the dial, or before that check.
 	minVersion uint64
-	// checkDeadline, unless zero, is when a standby link is closed if no checkPath has ended by then.
-	checkDeadline time.Duration
+	// checkCount is the number of open calls of checkPath. checkTime is when the first started, or the last ended.
+	checkCount int
+	checkTime  time.Duration
 	// renewalCallID, unless zero, is that of an open renewal, which was sent at renewalTime.
 	renewalCallID uint64
 	renewalTime   time.Duration
@@ -258,7 +260,11 @@ func (l *Link) sendCall(request wire.Request, handle ReplyHandler) {
 
 // HandleFrame implements event.Handler.
 func (l *Link) HandleFrame(frame []byte) {
-	l.lastHeard = l.loop.TurnTime()
+	now := l.loop.TurnTime()
+	if l.announcements != nil {
+		l.silenceLimit.recordSilence(now-l.lastHeard, now)
+	}
+	l.lastHeard = now
 	l.partialFrame.finishFrame(l.wideReadCount > 1, l.lastHeard)
 	messageType, id, body, err := wire.SplitFrame(frame)
 	if err == nil {
@@ -499,7 +505,7 @@ func (l *Link) getHealth() linkHealth {
 	switch {
 	case l == nil:
 		return absent
-	case l.measureSilence() >= suspectSilence, l.progress.isStalled():
+	case l.measureSilence() >= l.getSilenceLimit(), l.progress.isStalled():
 		return silent
 	case l.quorumAge > MaxQuorumAge:
 		return withoutQuorum
@@ -509,6 +515,13 @@ func (l *Link) getHealth() linkHealth {
 	default:
 		return healthy
 	}
+}
+
+func (l *Link) getSilenceLimit() time.Duration {
+	if l.kind != parentLink {
+		return suspectSilence
+	}
+	return l.silenceLimit.getLimit(l.loop.Now())
 }
 
 func (l *Link) measureSilence() time.Duration {

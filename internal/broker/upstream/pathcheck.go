@@ -13,6 +13,11 @@ import (
 const (
 	// checkTimeout is that of a client's first attempt.
 	checkTimeout = 2 * time.Second
+	// A link has maxCheckCount checks open only if its peer does not even enforce their timeout.
+	maxCheckCount = int(checkTimeout/server.HeartbeatInterval) + 2
+	// A link that ends no check is closed after stalledCheckTimeout. That doubles up to maxStallCount
+	// times, because a peer that is short of CPU time would otherwise spend it on handshakes.
+	stalledCheckTimeout, maxStallCount = checkTimeout + dialTimeout, 3
 	// The paddingFrameCount frames of one write fill a jumbo packet, and none needs the peer's input budget.
 	paddingFrameCount, paddingFrameBytes = 5, 1900
 )
@@ -31,12 +36,16 @@ func (padding) Code(c *wire.Codec) { c.Bytes(&paddingBody) }
 // checkPath reports whether the requests that need the majority get through l, a standby link that may be nil. It sends a ReadIndex,
 // and a renewal of no lease, which passes through the log like a commit or an arrival. With isPadded, full-size packets follow them.
 func (l *Link) checkPath(timeout time.Duration, isPadded bool, done func(hasPassed bool)) {
-	if l == nil {
+	if l == nil || l.checkCount == maxCheckCount {
 		done(false)
 		return
 	}
-	if l.checkDeadline == 0 {
-		l.checkDeadline = l.loop.Now() + timeout + dialTimeout + 2*(l.config.LinkDelay.Base+l.config.LinkDelay.Jitter)
+	if l.checkCount++; l.checkCount == 1 {
+		l.checkTime = l.loop.Now()
+	}
+	finishCheck := func(hasPassed bool) {
+		l.checkCount, l.checkTime = l.checkCount-1, l.loop.Now()
+		done(hasPassed)
 	}
 	openCount, hasPassed := 2, true
 	recordResult := func(err error) {
@@ -49,13 +58,9 @@ func (l *Link) checkPath(timeout time.Duration, isPadded bool, done func(hasPass
 				l.send(l.lastID, padding{})
 			}
 			// A refusal also shows that the padding has arrived.
-			Call(l, &wire.Read{Timeout: SharedRequestTimeout}, func(*wire.ReadReply, error) {
-				l.checkDeadline = 0
-				done(!l.isClosed)
-			})
+			Call(l, &wire.Read{Timeout: SharedRequestTimeout}, func(*wire.ReadReply, error) { finishCheck(!l.isClosed) })
 		default:
-			l.checkDeadline = 0
-			done(hasPassed)
+			finishCheck(hasPassed)
 		}
 	}
 	Call(l, &wire.ReadIndex{Timeout: timeout}, func(_ *wire.ReadIndexReply, err error) { recordResult(err) })
@@ -88,8 +93,6 @@ type pathMonitor struct {
 	failure *pathFailure
 	// passTime is when the parent last ended a failure.
 	passTime time.Duration
-	// isCandidateCheckOpen belongs to checkCandidate.
-	isCandidateCheckOpen bool
 }
 
 // pathFailure lasts from a symptom until the parent passes a check or is replaced, or the symptoms cease.
@@ -201,25 +204,19 @@ func (u *Upstream) needsCheck(candidate *Link) bool {
 func (u *Upstream) checkCandidate(candidate *Link) {
 	index, isFaster := candidate.parentIndex, candidate == u.faster
 	candidate.close(errReplaced)
-	if u.paths.isCandidateCheckOpen || candidate.isChecked {
+	state := &u.standbys.standbys[index]
+	if state.isCheckingCandidate || candidate.isChecked {
 		return
 	}
-	u.paths.isCandidateCheckOpen = true
-	hadLink := u.standbys.standbys[index].link != nil
-	l := u.standbys.openLink(index)
-	l.checkPath(lateLinkLatency+2*u.findLowestBaseline(), true, func(hasPassed bool) {
-		u.paths.isCandidateCheckOpen = false
+	state.isCheckingCandidate = true
+	u.standbys.openLink(index).checkPath(lateLinkLatency+2*u.findLowestBaseline(), true, func(hasPassed bool) {
+		state.isCheckingCandidate = false
 		if hasPassed {
-			u.standbys.standbys[index].isSuspect = false
+			state.isSuspect = false
 			checked := u.dialCheckedParent(index)
 			if checked.minVersion = candidate.minVersion; isFaster {
 				u.faster = checked
 			}
-		}
-		// A standby link without rounds would have an outdated score.
-		if !hadLink && l != nil && !l.isClosed && len(l.calls) == 0 {
-			l.close(errIdle)
-			u.standbys.standbys[index].nextDialTime = 0
 		}
 	})
 }

@@ -53,6 +53,10 @@ type standby struct {
 	leaveTime time.Duration
 	// isSuspect is set from when this broker leaves the node, or the node fails Link.checkPath as an alternative, until it passes.
 	isSuspect bool
+	// stallCount counts the links that were closed for stalled checks since the node was last the parent.
+	stallCount int
+	// isCheckingCandidate belongs to Upstream.checkCandidate.
+	isCheckingCandidate bool
 }
 
 // standbySet compares the parent with its alternatives, which are the other relays or the other followers. It has a link
@@ -358,10 +362,13 @@ func (s *standbySet) selectHedgeLink() *Link {
 
 // closeUnusedLinks also closes the link to a dead node, since a standby link has no heartbeats.
 func (s *standbySet) closeUnusedLinks(now time.Duration) {
-	for _, candidate := range s.standbys {
+	for index, candidate := range s.standbys {
 		if l := candidate.link; l != nil && now-l.lastUsed >= idleLinkTimeout {
 			l.close(errIdle)
-		} else if l != nil && (l.hasStalledFetches(now) || l.checkDeadline != 0 && now >= l.checkDeadline) {
+		} else if l != nil && l.hasStalledFetches(now) {
+			l.close(errSilent)
+		} else if l != nil && l.checkCount > 0 && now-l.checkTime >= stalledCheckTimeout<<candidate.stallCount+2*(s.config.LinkDelay.Base+s.config.LinkDelay.Jitter) {
+			s.standbys[index].stallCount = min(candidate.stallCount+1, maxStallCount)
 			l.close(errSilent)
 		}
 	}
