@@ -14,11 +14,16 @@ type outageSearch struct {
 	relayDeadline time.Duration
 }
 
+// measureSearchPeriod returns the time in which every leaf of the cluster has one turn. It is zero for a member's child.
+func (u *Upstream) measureSearchPeriod() time.Duration {
+	return time.Duration(u.config.MemberChildCount*u.config.SiblingCount) * searchInterval
+}
+
 // pauseSearch follows each whole pass, since any member may be the only one that this broker reaches in the majority. The broker waits for all other leaves' turns.
 func (u *Upstream) pauseSearch() {
-	now, leafCount := u.loop.Now(), u.config.MemberChildCount*u.config.SiblingCount
-	if leafCount > 0 && u.parent.getHealth() == withoutQuorum && now >= u.outage.resumeTime {
-		u.outage.resumeTime = now + u.addJitter(time.Duration(leafCount)*searchInterval)
+	now, period := u.loop.Now(), u.measureSearchPeriod()
+	if period > 0 && u.parent.getHealth() == withoutQuorum && now >= u.outage.resumeTime {
+		u.outage.resumeTime = now + u.addJitter(period)
 	}
 }
 

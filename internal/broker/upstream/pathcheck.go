@@ -165,7 +165,12 @@ func (u *Upstream) listAlternatives() []int {
 func (u *Upstream) checkAlternative(failure *pathFailure, index int) {
 	l, state, startTime := u.standbys.openLink(index), &u.standbys.standbys[index], u.loop.Now()
 	state.isSuspect = true
-	l.checkPath(checkTimeout, l != failure.alternative, func(hasPassed bool) {
+	timeout := checkTimeout
+	if !u.standbys.isCompared(index) {
+		// In an overload, the shorter paths to the leader or past the relays fail last. Their servers can then least afford more children.
+		timeout = lateLinkLatency
+	}
+	l.checkPath(timeout, l != failure.alternative, func(hasPassed bool) {
 		state.isSuspect = !hasPassed
 		switch {
 		case u.paths.failure != failure:

@@ -11,6 +11,9 @@ import (
 	"holloway.example/rootcast/internal/platform/event"
 )
 
+// maxProbeSlowdown bounds the search periods between two dials of probeFileMember.
+const maxProbeSlowdown = 20
+
 // ResolveMembers returns the endpoints of members. listed holds the cluster file's, with dialAddresses applied.
 func ResolveMembers(members []wire.RosterMember, listed []event.Endpoint, dialAddresses map[string]string) (endpoints []event.Endpoint) {
 	for _, member := range members {
@@ -67,18 +70,23 @@ func (u *Upstream) skipsParent(index int) bool {
 	return u.config.isFormerMember(index) && (completedPassCount == 0 || (index+completedPassCount)%u.config.formerMemberCount != 0)
 }
 
-// probeFileMember dials the next member of the cluster file, while a member is a healthy parent, and the file is newer than the roster and differs from it.
+// probeFileMember dials the next member of the cluster file, while the parent is healthy, and the file is newer than the roster and differs from it.
 // It may describe a store that has replaced the parent's. The members of an older file may run a trial. The probe takes no candidate's place.
 func (u *Upstream) probeFileMember(now time.Duration) {
 	listed := u.fileConfig.Parents
 	isAsInRoster := u.config.formerMemberCount == 0 && len(u.config.Parents) == len(listed)
-	if !u.isFileNewer || isAsInRoster || now < u.nextProbeTime || u.overdueCandidate != nil || u.parent.IsToRelay() {
+	if !u.isFileNewer || isAsInRoster || now < u.nextProbeTime || u.overdueCandidate != nil {
 		return
 	}
 	u.probeCount++
 	next := listed[u.probeCount%len(listed)]
 	if index := slices.Index(u.config.Parents, next); index >= 0 && !next.IsRelay && index != u.parent.parentIndex && u.roster.Denials.GetMinGeneration(next.Name) == 0 {
-		u.overdueCandidate, u.nextProbeTime = u.dial(index, parentLink), now+u.addJitter(rebalanceInterval)
+		interval := rebalanceInterval
+		if u.parent.IsToRelay() {
+			// Its relay may have missed the file. Usually it has not, so a large cluster's leaves probe less often after each pass.
+			interval += time.Duration(min(u.probeCount/len(listed), maxProbeSlowdown)) * u.measureSearchPeriod()
+		}
+		u.overdueCandidate, u.nextProbeTime = u.dial(index, parentLink), now+u.addJitter(interval)
 		u.overdueCandidate.isProbe = true
 	}
 }

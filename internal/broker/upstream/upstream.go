@@ -284,7 +284,7 @@ func (u *Upstream) Reconfigure(config Config) {
 		l.parentIndex = slices.Index(config.Parents, u.config.Parents[l.parentIndex])
 	}
 	u.config = config
-	u.dialCount, u.nextDialTime, u.nextRebalance, u.nextProbeTime = 0, 0, 0, 0
+	u.dialCount, u.nextDialTime, u.nextRebalance, u.nextProbeTime, u.probeCount = 0, 0, 0, 0, 0
 	u.updateLinks()
 }
 
