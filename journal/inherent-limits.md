@@ -21,13 +21,14 @@ Stated in docs/mpi.md and docs/command-line.md. Its script is `broadcast-sigterm
 
 Stated in docs/consistency.md. Its script is `partition-expires-pin-on-other-broker` in test/known-issues of 6c69ff6.
 
-The majority hears nothing from a member, whether it is cut off and renews a pin, or is dead. It has three choices for a version that only that member may have:
+The majority hears nothing from a member, whether it is cut off and renews a pin, or is dead. It has these choices for a version that only that member may have:
 
 | Choice | Result |
 |---|---|
 | Keep every such version | Memory grows with an outage of any length |
 | A retryable error | [Built and undone](bugs/partition-expires-pin-on-other-broker.md) (8ec402c): beside one hung member, a watch or a large read retried its expired version forever |
-| `ErrSnapshotExpired` (kept) | The reader starts again, and sees no wrong data |
+| Keep the pins of its last report for 10 minutes (release 0.10.0) | [Covers](bugs/partition-expires-renewed-pin.md) the pins from before the partition, for that long |
+| `ErrSnapshotExpired` (kept for the rest) | The reader starts again, and sees no wrong data |
 
 ## A hedged write can have an unknown outcome without a majority
 

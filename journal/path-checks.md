@@ -1,0 +1,36 @@
+# Judging a parent by what gets through it
+
+## Problem
+
+A broker judged its parent by heartbeats, the quorum age in them, and probes that the parent answers from its own state. Three faults of a follower, and a wrong MTU at a relay, passed all of those.
+Renewals, arrivals or Latest reads then failed for as long as the fault lasted, and whole racks lost their leases.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A follower reports each fault in its quorum age | Rejected on paper: one rule for each trigger, and a follower does not see a message's time in transit. Members of 0.9.0 would not report |
+| Count a failed request as a rising quorum age | Rejected on paper: that flows down the tree, so an overloaded store would make every leaf search |
+| Leave a parent after repeated errors | Rejected on paper: in an outage, every broker would circle through its parents |
+| Send the needed kinds of request to the parent and to an alternative, and compare | **Chosen.** What is common to all paths cancels out, and 0.9.0 answers too |
+
+A *check* is a ReadIndex and a renewal of no lease, on the standby link. The first covers Latest reads, and the second all that passes through the log. Each of the faults failed only one of the two.
+Padding follows only if both succeed, so an outage costs no large packets. It crosses one hop, because a padded request that a relay forwarded could stall that relay's other children.
+
+Checks replace the refusal of a candidate that is behind, and the 15 s for a stalled parent link or leader link. They also end the paced search of a leaf whose clients wait.
+The rules for silence, quorum age and latency stay: they need no failed request, and react sooner.
+
+## Wrong guesses
+
+- **One passed check of an alternative is enough.** In `TestOverloadedStoreCommitsAtItsCapacity`, every path worked for a moment at each handover. Most leaves then moved to one member, and commits fell from about 900 a second to 469 to 535, in 4 of 4 seeds.
+  The alternative must now pass every check of a grace period. All four seeds then made at least 837 a second in each period, and the build without checks 663.
+- **Only a parent that failed checks needs one before a return.** The relay left the delayed follower for its lag, returned, and stalled a read for 3 s. Every former parent is now checked.
+- **Closing the standby link after a return's check.** The new parent then lost its rounds for a second, and 3 of 6 leaves left it as slow.
+
+## Costs and limits
+
+- A healthy broker sends no check. Each reply costs two more comparisons.
+- When the leader's link is overloaded, followers fail ReadIndex after 0.8 s and the leader does not. In two of those four seeds, two or three of eight relays moved to the leader, with no loss of commits.
+- A port that drops large packets only towards the child passes the check. The child leaves after 625 ms of silence at each large reply, and returns later.
+- A leaf does not check whether its relay's own uplink carries large packets.
+- An arrival that is lost without an error starts checks only at its timeout, after 4 s.
