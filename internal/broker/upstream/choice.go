@@ -57,7 +57,7 @@ func (u *Upstream) updateLinks() {
 		u.callbacks.SetCommitsPaused(true)
 	}
 	u.closeDeadLinks(now)
-	delay := suspectSilence
+	var delay time.Duration
 	health := u.parent.getHealth()
 	if health <= lagging {
 		u.outage = outageSearch{}
