@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/node/config"
 	"holloway.example/rootcast/internal/node/credentials"
 )
@@ -79,6 +80,14 @@ func recordRoles(command *cobra.Command, result adminclient.ChangeResult, change
 	}
 }
 
+// markPartialEffect takes the error of a step that follows a change. Its exit status must not mean that the command had no effect.
+func markPartialEffect(err error) error {
+	if kv.IsRetryable(err) {
+		return kv.Errorf(kv.CodeOutcomeUnknown, "%v", err)
+	}
+	return err
+}
+
 // listUndeniedMember returns name unless the cluster file denies its newest certificate. It fails if name was never a member's.
 func listUndeniedMember(command *cobra.Command, name string) ([]string, error) {
 	cluster, err := config.Load(getClusterFile(command))
@@ -105,7 +114,7 @@ func denyRemovedMember(ctx context.Context, command *cobra.Command, admin *admin
 		err = authority.DenyInStore(ctx, []string{name})
 	}
 	if err != nil {
-		return fmt.Errorf("%s is not a member, but the store does not deny its certificates yet: %w", name, err)
+		return fmt.Errorf("%s is not a member, but the store does not deny its certificates yet: %w", name, markPartialEffect(err))
 	}
 	if err := os.Remove(credentials.Path(directory, name)); !errors.Is(err, fs.ErrNotExist) {
 		return err

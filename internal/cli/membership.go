@@ -57,7 +57,9 @@ to repeat. The other nodes learn of the member from the store.`,
 			return err
 		}
 		result, err := admin.AddMember(ctx, added, newWaitReporter(command))
-		if err != nil {
+		if err != nil && arguments[0] != added.Name {
+			return markPartialEffect(err)
+		} else if err != nil {
 			return err
 		}
 		var note string
@@ -96,7 +98,7 @@ OLD: repeat the command to deny OLD, or remove NEW to withdraw the replacement.`
 		}
 		result, err := admin.ReplaceMember(ctx, oldName, successor, newWaitReporter(command))
 		if err != nil {
-			return err
+			return markPartialEffect(err)
 		}
 		if err := denyRemovedMember(ctx, command, admin, oldName); err != nil {
 			return err

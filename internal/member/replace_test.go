@@ -56,7 +56,14 @@ func TestReplacedVoterNeverSucceedsFailedVoter(t *testing.T) {
 		others[0].kill(true)
 		c.world.Run(2 * DefaultSpareDelay)
 		successor := c.startEmptyMember("n1")
-		c.requireNoError(completeChange(c, newReplaceRequest(others[1].name, "n1")))
+		// No request follows the promotion.
+		for range 100 {
+			if c.world.Run(200 * time.Millisecond); leader.replica.network.Known.FindName("n1").IsVoter {
+				break
+			}
+			_, err := requestChange(leader, newReplaceRequest(others[1].name, "n1"))
+			c.requireNoError(err)
+		}
 		successor.waitForMembers(others[1].name, 3)
 		if actual := leader.snapshot.Level; actual != level {
 			t.Errorf("the feature level is %d, expected %d", actual, level)

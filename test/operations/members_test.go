@@ -42,7 +42,7 @@ func TestReplaceLeaderUnderLoad(t *testing.T) {
 	d.runAdminCommand(0, "cert", "issue", "kv4")
 
 	// The first command is interrupted while the member has not started.
-	d.runAdminCommand(retryableStatus, "member", "add", "kv4", "--timeout", "1s")
+	d.runAdminCommand(3, "member", "add", "kv4", "--timeout", "1s")
 	d.StartNodes(kv4)
 	requireContains(t, d.runAdminCommand(0, "member", "add", "kv4"), "Voters: kv1, kv2, kv3, kv4. Learners: none.")
 	requireContains(t, d.runAdminCommand(0, "member", "add", "kv4"), "kv4 is already a member")
@@ -100,14 +100,14 @@ func TestRemovedMembersDiskDoesNotVoteAfterAddition(t *testing.T) {
 	d.stopNodes(kv3)
 	d.runAdminCommand(0, "member", "remove", "kv3")
 	waitUntil(d.Ctx, t, func() error {
-		if output := d.runAdminCommand(retryableStatus, "member", "add", "kv3", "--timeout", "1s"); !strings.Contains(output, "Waiting for the learner") {
+		if output := d.runAdminCommand(3, "member", "add", "kv3", "--timeout", "1s"); !strings.Contains(output, "Waiting for the learner") {
 			return fmt.Errorf("kv3 is not a learner yet: %s", output)
 		}
 		return nil
 	})
 	d.StartNodes(kv3)
 	d.waitForLog(kv3, "empty its data directory before it is added again", 1)
-	t.Log(d.runAdminCommand(retryableStatus, "member", "add", "kv3", "--timeout", "2s"))
+	t.Log(d.runAdminCommand(3, "member", "add", "kv3", "--timeout", "2s"))
 	background.waitForProgress()
 
 	d.stopNodes(kv3)

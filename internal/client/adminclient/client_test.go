@@ -111,3 +111,25 @@ func TestLostReplyLeavesOnlyTheOutcomeOfAChangeUnknown(t *testing.T) {
 		}
 	}
 }
+
+func TestTimedOutChangeIsRetryableOnlyWithoutEffect(t *testing.T) {
+	t.Parallel()
+	for expected, reply := range map[kv.Code][]byte{
+		kv.CodeUnavailable:    encodeFrame(nil, wire.NewError(kv.Errorf(kv.CodeUnavailable, "no leader"))),
+		kv.CodeOutcomeUnknown: nil,
+	} {
+		// The context ends only once the client has read the reply, if there is one.
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		c := startFakeMembers(t, func(conn net.Conn) {
+			_, _ = conn.Write(reply)
+			if reply != nil {
+				stallRequest(conn)
+			}
+			cancel()
+		})
+		if _, err := c.RemoveMember(ctx, "kv2", func(string) {}); kv.CodeOf(err) != expected {
+			t.Errorf("the error is %v, expected code %v", err, expected)
+		}
+	}
+}

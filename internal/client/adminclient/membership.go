@@ -85,13 +85,16 @@ func (c *Client) BindToStoreOf(other *Client) { c.boundStore = cmp.Or(other.boun
 func (c *Client) completeChange(ctx context.Context, request admin.Request, reportWait WaitReporter) (ChangeResult, error) {
 	c.replyTimeout = changeReplyTimeout
 	defer func() { c.replyTimeout = 0 }()
-	lastWaiting, refusalCount := "", 0
+	lastWaiting, refusalCount, timeoutCode := "", 0, kv.CodeUnavailable
 	for hasChanged := false; ; hasChanged = true {
 		var progress admin.ChangeProgress
 		err := c.callLeader(ctx, request, decodeResult(&progress))
 		if err == nil {
 			c.bindStore()
 			request = continueRequest(request, progress)
+		}
+		if err == nil || errors.Is(err, kv.ErrOutcomeUnknown) {
+			timeoutCode = kv.CodeOutcomeUnknown // The leader may have taken a step, and a retryable code promises no effect.
 		}
 		refusalCount++
 		if !errors.Is(err, kv.ErrConditionFailed) {
@@ -106,13 +109,13 @@ func (c *Client) completeChange(ctx context.Context, request admin.Request, repo
 			lastWaiting = progress.Waiting
 			reportWait(lastWaiting)
 		case err != nil && ctx.Err() != nil:
-			return ChangeResult{}, kv.Errorf(kv.CodeUnavailable, "timed out waiting for %s; repeat the command to continue. Last attempt: %v",
+			return ChangeResult{}, kv.Errorf(timeoutCode, "timed out waiting for %s; repeat the command to continue. Last attempt: %v",
 				cmp.Or(lastWaiting, "the leader"), err)
 		case err != nil && refusalCount == 0 && !errors.Is(err, kv.ErrOutcomeUnknown):
 			return ChangeResult{}, err
 		}
 		if !poll.Sleep(ctx, retryInterval) {
-			return ChangeResult{}, kv.Errorf(kv.CodeUnavailable, "timed out waiting for %s; repeat the command to continue", cmp.Or(lastWaiting, "the leader"))
+			return ChangeResult{}, kv.Errorf(timeoutCode, "timed out waiting for %s; repeat the command to continue", cmp.Or(lastWaiting, "the leader"))
 		}
 	}
 }
