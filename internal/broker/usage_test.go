@@ -84,7 +84,7 @@ func TestSilentBrokerCostsNoOtherUsage(t *testing.T) {
 	processes, leaf := w.startUsageTree(), w.connect("leaf1")
 	processes["leaf2"].SetPaused(true)
 	result := w.measureUsage(usage.Query{Depth: 1}, func() { leaf.sendRead(atLeast(0), "a/key") })
-	if result.IsFinal || describeRows(result.Keys) != "a/=1@leaf1/1" || fmt.Sprint(result.AnsweredBrokers, result.OutdatedBrokers) != "[leaf1 middle other top] []" {
+	if result.IsFinal || describeRows(result.Keys) != "a/=1@leaf1/1" || fmt.Sprint(result.AnsweredBrokers) != "[leaf1 middle other top]" {
 		t.Errorf("the result is %+v", result)
 	}
 }

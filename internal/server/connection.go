@@ -64,7 +64,7 @@ func (c *connection) isBroker() bool { return c.peer.Role == event.RoleBroker }
 // HandlePartialFrame implements event.PartialFrameHandler. A broker's probe waits behind a large commit, however slow the link is.
 func (h *connectionHandler) HandlePartialFrame(_, _ int) {
 	c := h.connection
-	if !c.isBroker() || c.isSubscribed || !c.isWelcomed || c.revision < wire.RevisionCapacity {
+	if !c.isBroker() || c.isSubscribed || !c.isWelcomed {
 		return
 	}
 	if now := h.server.loop.TurnTime(); now >= c.nextProgressTime {
@@ -102,7 +102,7 @@ func (c *connection) send(id uint64, message wire.Message) {
 	if isWide && frameBytes > maxNarrowReplyBytes {
 		s.wideReads.addReceiver(c)
 	}
-	if isWide && c.isSubscribed && c.revision >= wire.RevisionCapacity {
+	if isWide && c.isSubscribed {
 		s.wideReads.awaitReceipt(c, id, frameBytes)
 	}
 }

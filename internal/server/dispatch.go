@@ -277,13 +277,13 @@ func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 		c.user = cmp.Or(hello.User, c.peer.UID)
 		c.usage = s.usage.addConnection(formatUser(c.user))
 	}
-	if c.hasPolicySubscription && hello.NamesUsers && c.revision >= wire.RevisionCapacity {
+	if c.hasPolicySubscription && hello.NamesUsers {
 		s.announcer.startNamedUsers(c)
 	}
 	s.announcer.sendNewPolicy(c)
 	s.announcer.sendNewTimelines(c)
 	welcome := wire.Welcome{Store: s.Store(), Head: s.announcer.describeHead(), Revision: c.revision}
-	if c.isBroker() && c.revision >= wire.RevisionCapacity && s.Store() != 0 {
+	if c.isBroker() && s.Store() != 0 {
 		welcome.Succession = s.Head.Succession
 	}
 	if !c.isBroker() && c.revision >= wire.RevisionCapacity {

@@ -87,11 +87,7 @@ func (t *usageQueryTable) startQuery(id uint64, message *wire.UsageQuery, serves
 		t.meters.startMeter(t.loop, id, message, func(report usage.Report) { t.addReport(id, &wire.UsageReport{Report: report, IsFinal: true}) })
 	}
 	for _, c := range t.connections.open {
-		switch {
-		case !c.isSubscribed, message.Window == 0 && !waitingChildren[c]:
-		case c.revision < wire.RevisionCapacity:
-			own.OutdatedBrokers, own.HasGaps = append(own.OutdatedBrokers, c.peer.Name), true
-		default:
+		if c.isSubscribed && (message.Window != 0 || waitingChildren[c]) {
 			query.pendingCount++
 			c.send(id, message)
 		}

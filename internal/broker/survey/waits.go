@@ -43,8 +43,6 @@ func (l *WaitLister) ListWaits(message *wire.ListWaits, done func(*wire.UsageRep
 	parent := l.Upstream.Parent()
 	isBelowRelay := parent != nil && parent.IsToRelay()
 	switch index := slices.IndexFunc(l.queue, func(listing *waitListing) bool { return listing.prefix == message.Prefix }); {
-	case isBelowRelay && parent.GetRevision() < wire.RevisionCapacity:
-		done(nil, kv.Errorf(kv.CodeInvalidArgument, "relay %s runs release 0.8.0, which cannot list awaited keys", parent.GetParentName()))
 	case isBelowRelay, parent == nil:
 		upstream.Call(parent, message, done)
 	case index >= 0:

@@ -21,8 +21,8 @@ type Query struct {
 type Report struct {
 	// Users has a row for each user, whose Name is the decimal ID. Keys has rows of prefixes, or of awaited keys.
 	Users, Keys Summary
-	// AnsweredBrokers names the brokers whose clients were measured. OutdatedBrokers names those whose release cannot be asked.
-	AnsweredBrokers, OutdatedBrokers []string
+	// AnsweredBrokers names the brokers whose clients were measured.
+	AnsweredBrokers []string
 	// HasGaps is set if a node did not ask some of its children.
 	HasGaps bool
 }
@@ -59,7 +59,6 @@ func (m *Merger) Add(report *Report) {
 	m.users.Merge(report.Users)
 	m.keys.Merge(report.Keys)
 	m.merged.AnsweredBrokers = append(m.merged.AnsweredBrokers, report.AnsweredBrokers...)
-	m.merged.OutdatedBrokers = append(m.merged.OutdatedBrokers, report.OutdatedBrokers...)
 	m.merged.HasGaps = m.merged.HasGaps || report.HasGaps
 }
 

@@ -57,7 +57,7 @@ func makeSamples() []Layout {
 		&UsageQuery{Window: time.Second, Prefix: "a/", Depth: 2, Order: usage.SentBytes, User: usage.SeveralUsers},
 		&UsageReport{IsFinal: true, Report: usage.Report{
 			Keys:  usage.Summary{Rows: []usage.Row{{Name: "a/", Counts: usage.Counts{1, 2, 3, 4}, User: 5, BrokerCount: 6, BusiestBroker: "b", BusiestCount: 7}}},
-			Users: usage.Summary{Total: usage.Counts{1, 2, 3, 4}, MaxError: 5}, AnsweredBrokers: []string{"b"}, OutdatedBrokers: []string{"c"},
+			Users: usage.Summary{Total: usage.Counts{1, 2, 3, 4}, MaxError: 5}, AnsweredBrokers: []string{"b"},
 		}},
 		&ListWaits{Timeout: time.Second, Prefix: "a/"},
 	}

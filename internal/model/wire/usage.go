@@ -45,7 +45,7 @@ func (m *UsageReport) Code(c *Codec) {
 	codeSummary(c, &m.Users)
 	codeSummary(c, &m.Keys)
 	Slice(c, &m.AnsweredBrokers, maxReportedBrokers, (*Codec).String)
-	Slice(c, &m.OutdatedBrokers, maxReportedBrokers, (*Codec).String)
+	Slice(c, new([]string), maxReportedBrokers, (*Codec).String) // Release 0.9.0 lists its children of release 0.8.0 here.
 }
 
 func codeSummary(c *Codec, summary *usage.Summary) {
