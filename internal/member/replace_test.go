@@ -61,7 +61,7 @@ func TestReplacedVoterNeverSucceedsFailedVoter(t *testing.T) {
 			if c.world.Run(200 * time.Millisecond); leader.replica.network.Known.FindName("n1").IsVoter {
 				break
 			}
-			_, err := requestChange(leader, newReplaceRequest(others[1].name, "n1"))
+			_, err := requestChange(c.waitForLeader(), newReplaceRequest(others[1].name, "n1"))
 			c.requireNoError(err)
 		}
 		successor.waitForMembers(others[1].name, 3)
