@@ -199,6 +199,8 @@ The command is safe to interrupt and to repeat.`,
 			recordRoles(command, result, "", name)
 			changedMessage += " " + describeRetirement(name)
 			unchangedMessage = fmt.Sprintf("%q is not a member, and its certificates are denied.", name)
+		} else {
+			changedMessage += " Without --deny, the cluster file is unchanged, and its certificates stay valid."
 		}
 		return printChange(command, result, changedMessage, unchangedMessage)
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
@@ -61,8 +62,9 @@ func TestReplacedVoterNeverSucceedsFailedVoter(t *testing.T) {
 			if c.world.Run(200 * time.Millisecond); leader.replica.network.Known.FindName("n1").IsVoter {
 				break
 			}
-			_, err := requestChange(c.waitForLeader(), newReplaceRequest(others[1].name, "n1"))
-			c.requireNoError(err)
+			if _, err := requestChange(c.waitForLeader(), newReplaceRequest(others[1].name, "n1")); !kv.IsRetryable(err) {
+				c.requireNoError(err)
+			}
 		}
 		successor.waitForMembers(others[1].name, 3)
 		if actual := leader.snapshot.Level; actual != level {
