@@ -104,8 +104,10 @@ func TestAllMembersAreReplacedWithoutAnyPush(t *testing.T) {
 	relay := d.Brokers[0]
 	d.stopNodes(relay)
 	requireNoError(t, os.Remove(filepath.Join(d.Directory, relay.Name+rosterfile.Extension)))
+	const advice = "copy the current cluster file to this broker"
+	previousCount := strings.Count(d.readLog(relay), advice) // The first process may have started before the store.
 	d.StartNodes(relay)
-	d.waitForLog(relay, "copy the current cluster file to this broker", 1)
+	d.waitForLog(relay, advice, previousCount+1)
 	d.writeFile(frozen, d.readFile(d.ClusterFile))
 	d.reloadNodes(relay)
 	d.waitForBrokers(relay)
