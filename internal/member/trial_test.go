@@ -12,6 +12,7 @@ import (
 
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
@@ -112,4 +113,23 @@ func TestVoterOfRunningStoreConfirmsNoBootstrap(t *testing.T) {
 		}
 		c.requireConvergence()
 	}
+}
+
+func TestSoleVoterBesideRunningStoreExecutesNoRequest(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.requireConvergence()
+	stray, others := c.members[0], c.members[1:]
+	stray.cutPower()
+	c.members, stray.disk = c.members[:1], vfs.NewCrashableMem()
+	c.requireNoError(Bootstrap(stray.buildConfig(), testStore, statemachine.DefaultLimits()))
+	c.startAll()
+	c.world.Run(time.Second)
+	for _, request := range []admin.Request{admin.PrepareChangeRequest{}, admin.BackupRequest{AllowLeader: true}} {
+		if err := openAdminStream(stray, request).waitForReply(); !kv.IsRetryable(err) {
+			t.Errorf("request %q returned %v, expected a retryable error", request.Kind(), err)
+		}
+	}
+	others[0].kill(false)
+	c.world.Run(5 * time.Second)
+	c.requireNoError(openAdminStream(stray, admin.PrepareChangeRequest{}).waitForReply())
 }

@@ -50,6 +50,8 @@ func (s *Server) serveBackup(call *adminCall, request admin.BackupRequest) {
 	switch node := s.Supervisor.Node; {
 	case !s.Supervisor.IsServing:
 		call.finish(base.ErrStopped)
+	case s.checkRunningStore() != nil:
+		call.finish(s.checkRunningStore())
 	case node.IsLeader() && !request.AllowLeader:
 		call.finish(kv.Errorf(kv.CodeUnavailable, "the member is the leader"))
 	case s.isSendingBackup:

@@ -44,3 +44,12 @@ func (s *Server) checkStore(expected admin.StoreCondition) error {
 	}
 	return nil
 }
+
+// checkRunningStore sends the caller on to the next member if this one was probably bootstrapped by mistake.
+func (s *Server) checkRunningStore() error {
+	if other := s.Supervisor.FindRunningStore(); other != 0 {
+		return kv.Errorf(kv.CodeUnavailable, "it was bootstrapped as the only voter of store %s, and most voters of store %s run and list it; "+
+			"stop or deny those, or start this member empty with their cluster file", s.Disk.Durable.Store, other)
+	}
+	return nil
+}

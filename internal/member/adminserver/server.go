@@ -97,10 +97,12 @@ func handleOnAnyMember[Request admin.Request](serve func(*Server, *adminCall, Re
 // handleOnLeader is handleOnAnyMember for a request that only a serving leader executes.
 func handleOnLeader[Request admin.Request](serve func(*Server, *adminCall, Request)) handler {
 	return handleOnAnyMember(func(s *Server, call *adminCall, request Request) {
-		if s.Supervisor.IsServing && s.Supervisor.Node.IsLeader() {
-			serve(s, call, request)
-		} else {
+		if !s.Supervisor.IsServing || !s.Supervisor.Node.IsLeader() {
 			s.redirectToLeader(call)
+		} else if err := s.checkRunningStore(); err != nil {
+			call.finish(err)
+		} else {
+			serve(s, call, request)
 		}
 	})
 }

@@ -1,8 +1,12 @@
 package recovery
 
 import (
+	"maps"
+	"slices"
+
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // bootstrapListenTicks outlasts several dials of a member whose peer refuses connections.
@@ -47,4 +51,20 @@ func (c *bootstrapCheck) admitsMessage(message *rejoin.Message) bool {
 	}
 	c.isReleased = c.TickCount >= c.releaseTick
 	return c.isReleased
+}
+
+// FindRunningStore returns a running store that has this member as a voter, or 0, if the member is the sole voter of a bootstrap.
+// That bootstrap is probably a mistake. It awaited no check, and stops no other store, so only this tells it from the store in use.
+func (s *Supervisor) FindRunningStore() kv.StoreID {
+	if s.disk.Durable.OriginTerm > 0 || s.known.Version > 0 || s.known.CountVoters() > 1 {
+		return 0
+	}
+	hints := s.announcer.hints
+	hints.removeExpired(s.TickCount)
+	for _, name := range slices.Sorted(maps.Keys(hints)) {
+		if hint := hints[name]; hint.members.FindName(s.Config.Name).IsVoter && hints.isHeldByMajority(hint) {
+			return hint.store
+		}
+	}
+	return 0
 }
