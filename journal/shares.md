@@ -46,15 +46,45 @@ Another, on one of those leaves and on a 25th, must then get no error from one a
 | Replays of unpublished versions | Member | Fair queue, 8,192 for each user, now also for watches | Unit tests of exact reads |
 | Staged large commits | Leader | The rule | Unit tests |
 | Leases, keys with a lifetime, open rounds | State | The rule, by user or grant | Unit tests |
+| Large replies of commits | State | An archive that evicts from the largest user, in at most half of the table's bytes if the records need the rest | Unit test |
+| Outcomes of barriers | State | The last of each name moves to such an archive, of 16 MiB | Unit tests |
 | Backlog of costly commits | State | The rule for each class of cost. A refused commit has no queue | Unit tests |
 | Allowance for large moves | State | A user without a debt passes first | Unit tests |
 | Pages of listings, large replies to watches | All | Turns by connection, then by user | Unit tests |
 
 **Not divided by user:**
 
-- Deduplication records and barrier outcomes. Each has one horizon, which the log's order moves. A heavy user shortens everybody's window, which matters to a retry after a fault. A share needs a horizon for each user, and so new stored formats.
+- The number of deduplication records, and the manifests of fences. Records of up to 256 bytes leave a window of at least 260,000 commits, and usual ones 1.4 million. The leader's limit on a heavy user bounds how fast they pass.
+- Barrier outcomes before the last of a name, the callers of rounds with 16,384 or more, and an allgather's record of whether its values were complete.
 - Reads, listings and fetches at a relay or member, which count against the child's connection, and the 8 MiB of unsent requests on a link.
 - The caches, the feeds' retained changes, the log of fingerprints, and transient pins of watches. Losing them costs a fetch or a comparison.
 - The buffers of a loop, at whose limit the slowest connection is closed.
 - Pins that a member has adopted from a peer, and the 8 fetches that it forwards to one.
 - Whatever passes a broker of release 0.9.0, which names no user.
+
+## Outcomes for retries
+
+Deduplication records and barrier outcomes each have one horizon. By arithmetic, 8,192 copies with 16 KiB of names each, or 57,000 barriers with long names, moved it past every other user's.
+
+| Option | Result |
+|---|---|
+| A horizon for each user | Rejected for commits: an attempt without a user matches every user's record, so it would need the highest horizon, and root would gain nothing |
+| Refusing large results beyond a share | Rejected: a queue's consumers would get 1.2 MB of names a second, in bursts 52 s apart |
+| An archive without a horizon (kept) | The ordered tables still decide what was applied, so a missing record can never cause a second execution. It only turns that user's answer into "unknown". A small commit pays one comparison |
+
+## Cost
+
+The first commit, without the archives, against e5abfd55. 32 cores of AMD EPYC, `--scale local --keys 200000 --warmup 1s`, three alternating runs each.
+`noisy` had `--phases commits --duration 3s`, and `saturate` had `--duration 8s`, so its rates held for only 2 s.
+
+| | Before | After |
+|---|---|---|
+| `noisy`, handoff p99 alone, ms | 7.7, 6.0, 5.9 | 10.0, 7.2, 6.5 |
+| `noisy`, handoff p99 beside the heavy user, ms | 9.4, 8.6, 7.9 | 8.8, 11.7, 11.8 |
+| The heavy user alone, thousands of commits/s | 265, 292, 315 | 295, 313, 291 |
+| `saturate`, thousands of commits/s | 237, 245, 261 | 251, 252, 242 |
+| `saturate`, millions of reads/s | 2.05, 2.26, 2.26 | 2.36, 2.32, 2.23 |
+| `saturate`, millions of Latest reads/s | 1.53, 1.88, 1.86 | 1.90, 1.81, 1.72 |
+
+The rates are within each other's ranges. The p99 is higher in five of six pairs, also without the heavy user, where the change adds only a pointer to each request. Phases of 3 s cannot tell that from noise, and it was not repeated.
+`TestBrokerSurvivesCombinedOverloads` passed once with peaks of up to 125 MiB on the leaf, and 822 MiB on the relay.

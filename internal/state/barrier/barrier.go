@@ -43,7 +43,7 @@ func (t *Table) ApplyArrival(context replicated.Context, arrival *wire.ArrivalSe
 	if arrival.Round > t.sequence {
 		return result, kv.Errorf(kv.CodeInvalidArgument, "round %d of barrier %q is above the store's newest round %d", arrival.Round, arrival.Name, t.sequence)
 	}
-	if ended, ok := t.findOutcome(arrival.Name, arrival.Round); ok {
+	if ended, ok := t.findArrivalOutcome(arrival.Name, arrival.Round); ok {
 		if reply, isRejected := checkArrival(context, arrival, ended.roundIdentity); isRejected {
 			return Result{Reply: reply}, nil
 		}
@@ -122,7 +122,7 @@ func (t *Table) endRound(context replicated.Context, open Round, ended outcome) 
 	if ended.kind == wire.BarrierTimedOut {
 		reply.Missing = open.listMissing()
 	} else {
-		t.recordOutcome(ended)
+		t.recordOutcome(context, ended)
 		if open.hasArrivalSets() {
 			t.recordRoundCallers(context.Level, open)
 		}

@@ -160,6 +160,7 @@ func (s *State) isEvicted(ended *outcome) bool {
 
 // Resume returns the Round and Outcome of the wire.ReadIndexReply for call.
 func (s *State) Resume(name string, call wire.Resumption) (uint64, wire.BarrierOutcome) {
+	received := call
 	if call.Kind == wire.ResumeSince {
 		call.Round = s.findPosition(call.Round)
 	}
@@ -172,6 +173,9 @@ func (s *State) Resume(name string, call wire.Resumption) (uint64, wire.BarrierO
 	case call.Ticket != 0:
 		// The call may have moved to a later round after its caller saved call.Round.
 		counted = s.findTicket(name, call.Round, []wire.Caller{wire.NewCaller(call.Rank, call.Ticket)})
+	}
+	if counted == nil && call.Ticket != 0 {
+		counted = s.findArchivedCall(name, received)
 	}
 	if counted != nil {
 		return counted.sequence - 1, counted.kind

@@ -19,7 +19,7 @@ type Summary struct {
 
 // GetSummary returns the scalars of s.
 func (s *State) GetSummary() Summary {
-	return Summary{s.horizon, s.checksum, s.confirmationDeadline, s.omittedTime}
+	return Summary{s.horizon, s.checksum + s.archived.GetChecksum(), s.confirmationDeadline, s.omittedTime}
 }
 
 // ImportSummary precedes ImportRecord in an empty table. The checksum follows from the records.
@@ -65,6 +65,7 @@ func (s *State) ExportRecords(level replicated.Level, emitRecord replicated.Emit
 		}
 	}
 	s.exportRetainedRounds(emitRecord)
+	s.archived.ExportRecords(replicated.RecordArchivedOutcome, emitRecord)
 }
 
 // ImportRecord adds the next record of ExportRecords.
@@ -78,10 +79,12 @@ func (t *Table) ImportRecord(codec *wire.Codec, kind byte, body []byte) (err err
 		t.leadingCallers = slices.Concat(leadingCallers, decoded)
 	case replicated.RecordRetainedRound:
 		err = t.importRetainedRound(codec, body)
+	case replicated.RecordArchivedOutcome:
+		err = t.archive.ImportRecord(codec, body)
 	case replicated.RecordOutcome:
 		var decoded outcome
 		if err = codec.Parse(body, &decoded); err == nil {
-			t.recordOutcome(decoded)
+			t.recordOutcome(replicated.Context{}, decoded) // The outcomes of a checkpoint are within the limits.
 		}
 	case replicated.RecordCallers:
 		var decoded callerRecord

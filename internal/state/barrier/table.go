@@ -35,12 +35,14 @@ func compareDeadlineKeys(a, b deadlineKey) int {
 // Invariant: queue holds the outcomes numbered in (horizon, sequence], in order,
 // and outcomes indexes the same ones. Elements of queue are never overwritten.
 type State struct {
-	rounds            *btreemap.BTreeMap[string, Round]
-	outcomes          *btreemap.BTreeMap[outcomeKey, *outcome]
-	queue             []*outcome
-	callers           *btreemap.BTreeMap[uint64, callerRecord] // by sequence number
-	callerIndex       callerIndex
-	retained          *btreemap.BTreeMap[string, RetainedRound]
+	rounds      *btreemap.BTreeMap[string, Round]
+	outcomes    *btreemap.BTreeMap[outcomeKey, *outcome]
+	queue       []*outcome
+	callers     *btreemap.BTreeMap[uint64, callerRecord] // by sequence number
+	callerIndex callerIndex
+	retained    *btreemap.BTreeMap[string, RetainedRound]
+	// archived is that of Table.archive, or a copy.
+	archived          *replicated.ArchiveState
 	horizon, sequence uint64
 	// confirmationDeadline is the log time at which the last StartConfirmationPeriod ends.
 	confirmationDeadline time.Duration
@@ -108,18 +110,22 @@ type Table struct {
 	// leadingCallers holds the imported callerChunk records that the next record completes.
 	leadingCallers []wire.Caller
 	retainedIndex  retainedIndex
+	archive        *replicated.Archive
 }
 
 // NewTable returns an empty table.
 func NewTable(limits Limits) Table {
+	archive := new(replicated.NewArchive())
 	return Table{
 		State: State{
+			archived: &archive.ArchiveState,
 			rounds:   btreemap.New[string, Round](replicated.BTreeDegree, strings.Compare),
 			outcomes: btreemap.New[outcomeKey, *outcome](replicated.BTreeDegree, compareOutcomeKeys),
 			callers:  btreemap.New[uint64, callerRecord](replicated.BTreeDegree, cmp.Compare[uint64]),
 			retained: btreemap.New[string, RetainedRound](replicated.BTreeDegree, strings.Compare),
 		},
 		retainedIndex: newRetainedIndex(),
+		archive:       archive,
 		limits:        limits,
 		usages:        map[uint64]roundUsage{},
 		deadlines:     btreemap.New[deadlineKey, struct{}](replicated.BTreeDegree, compareDeadlineKeys),
@@ -132,6 +138,7 @@ func (t *Table) CaptureState() State {
 	t.generation++
 	state := t.State
 	state.rounds, state.outcomes, state.callers, state.retained = t.rounds.Clone(), t.outcomes.Clone(), t.callers.Clone(), t.retained.Clone()
+	state.archived = new(t.archive.CaptureState())
 	return state
 }
 
@@ -160,8 +167,8 @@ func (t *Table) unindexRound(old Round) {
 	t.checksum -= old.computeChecksum()
 }
 
-// replicated.RecordOutcome gives ended the next sequence number, and evicts the oldest outcomes past the limits.
-func (t *Table) recordOutcome(ended outcome) {
+// recordOutcome gives ended the next sequence number, and evicts the oldest outcomes past the limits.
+func (t *Table) recordOutcome(context replicated.Context, ended outcome) {
 	t.sequence++
 	ended.sequence = t.sequence
 	t.queue = append(t.queue, &ended)
@@ -174,5 +181,6 @@ func (t *Table) recordOutcome(ended outcome) {
 		t.outcomes.Delete(outcomeKey{oldest.name, oldest.sequence})
 		t.outcomeBytes -= oldest.measureBytes()
 		t.checksum -= oldest.computeChecksum()
+		t.archiveOutcome(context, oldest)
 	}
 }

@@ -8,22 +8,32 @@ import (
 )
 
 // CaptureState takes constant time.
-func (t *Table) CaptureState() State { return t.State }
+func (t *Table) CaptureState() State {
+	state := t.State
+	state.archived = t.archive.CaptureState()
+	return state
+}
 
 // GetHorizon returns the log index after which every decided commit has a record.
 func (s *State) GetHorizon() uint64 { return s.horizon }
 
 // ComputeChecksum takes constant time.
 func (s *State) ComputeChecksum() uint64 {
-	return replicated.HashNumbers(s.sealedChecksum, s.active.computeChecksum())
+	return replicated.HashNumbers(s.sealedChecksum+s.archived.GetChecksum(), s.active.computeChecksum())
 }
 
-// ExportRecords emits a record for each segment.
+// ExportRecords emits a record for each segment and each archived reply.
 func (s *State) ExportRecords(emitRecord replicated.EmitFunc) {
 	for index := range s.sealed {
 		emitRecord(replicated.RecordSegment, &s.sealed[index])
 	}
 	emitRecord(replicated.RecordSegment, &s.active)
+	s.archived.ExportRecords(replicated.RecordArchivedReply, emitRecord)
+}
+
+// ImportArchivedReply adds a record of kind replicated.RecordArchivedReply.
+func (t *Table) ImportArchivedReply(codec *wire.Codec, body []byte) error {
+	return t.archive.ImportRecord(codec, body)
 }
 
 // ImportHorizon sets the horizon of an empty table.

@@ -110,6 +110,8 @@ type State struct {
 	horizon uint64
 	// sealedChecksum is the sum of the sealed segments' checksums.
 	sealedChecksum uint64
+	// archived is set only in a copy.
+	archived replicated.ArchiveState
 }
 
 // Table records the outcome of each commit, and evicts whole segments in log order.
@@ -122,6 +124,9 @@ type Table struct {
 	// These are set for each entry from LevelCapacity on. The scaled limits apply to the records within RetentionTime of logTime.
 	logTime      time.Duration
 	scaledLimits Limits
+	// HasArchive is set for each entry from LevelIntegrity on. The archive shares the limit on bytes, of which it can keep half.
+	HasArchive bool
+	archive    replicated.Archive
 
 	// These differ between members, and no result depends on them.
 	seed  maphash.Seed
@@ -142,7 +147,7 @@ type Table struct {
 func NewTable(limits Limits) Table {
 	return Table{
 		State:  State{active: segment{firstNumber: 1, firstPartNumber: 1}},
-		limits: limits, seed: maphash.MakeSeed(), index: newCommitIndex(1, minIndexSize), parts: newCommitIndex(1, 0),
+		limits: limits, archive: replicated.NewArchive(), seed: maphash.MakeSeed(), index: newCommitIndex(1, minIndexSize), parts: newCommitIndex(1, 0),
 	}
 }
 
@@ -155,7 +160,7 @@ func (t *Table) FindReply(attempt *Attempt) (wire.CommitReply, bool) {
 	}
 	for number := range t.index.findCandidates(t.hashID(attempt.ID), t.index.firstNumber) {
 		if record := t.readRecord(number); record.matchesAttempt(attempt) {
-			return record.reply, true
+			return t.resolveReply(record), true
 		}
 	}
 	return wire.CommitReply{}, false
@@ -214,8 +219,12 @@ func (t *Table) RecordReply(attempt Attempt, reply wire.CommitReply, logIndex ui
 	}
 	t.record = commitRecord{attempt, reply}
 	t.encoded = t.codec.Append(t.encoded[:0], &t.record)
+	t.archiveReply(logIndex)
 	t.evictSegments(uint64(len(t.encoded)))
 	t.appendRecord(&t.record, t.encoded)
+	if maxBytes := t.scaledLimits.RecordBytes; t.archive.GetTotalBytes() > maxBytes/2 {
+		t.archive.EvictRecords(maxBytes - min(t.totalBytes, maxBytes/2))
+	}
 	t.active.lastIndex, t.active.lastTime = logIndex, t.logTime
 }
 
@@ -264,7 +273,7 @@ func (t *Table) evictSegments(addedBytes uint64) {
 		if oldest.lastTime != 0 && t.logTime-oldest.lastTime < RetentionTime {
 			maxCount, maxBytes = t.scaledLimits.RecordCount, t.scaledLimits.RecordBytes
 		}
-		if t.index.countRecords() < maxCount && t.parts.countRecords() < maxPartCount && t.totalBytes+addedBytes <= maxBytes {
+		if t.index.countRecords() < maxCount && t.parts.countRecords() < maxPartCount && t.totalBytes+min(t.archive.GetTotalBytes(), maxBytes/2)+addedBytes <= maxBytes {
 			break
 		}
 		t.sealedChecksum -= oldest.computeChecksum()
@@ -272,6 +281,7 @@ func (t *Table) evictSegments(addedBytes uint64) {
 		t.parts.removeOldest(oldest.partCount)
 		t.index.removeOldest(oldest.count)
 		t.horizon = oldest.lastIndex
+		t.archive.RemoveUpTo(t.horizon - 1) // The next segment may start within that entry.
 	}
 	if evictedCount > 0 {
 		// Reslicing would keep the evicted data reachable.
@@ -289,5 +299,5 @@ type Usage struct{ RecordCount, PartCount, RecordBytes, IndexBytes uint64 }
 
 // GetUsage takes constant time.
 func (t *Table) GetUsage() Usage {
-	return Usage{t.index.countRecords(), t.parts.countRecords(), t.totalBytes, uint64(4*len(t.index.heads) + 8*linksPerPage*len(t.index.pages))}
+	return Usage{t.index.countRecords(), t.parts.countRecords(), t.totalBytes + t.archive.GetTotalBytes(), uint64(4*len(t.index.heads) + 8*linksPerPage*len(t.index.pages))}
 }

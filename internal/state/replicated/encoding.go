@@ -33,6 +33,12 @@ const (
 // RecordRetainedRound is the kind of the record of an allgather's retained values.
 const RecordRetainedRound byte = 20
 
+// These are the kinds of an ArchiveRecord, from LevelIntegrity on.
+const (
+	RecordArchivedReply byte = iota + 21
+	RecordArchivedOutcome
+)
+
 // EmitFunc adds a record of kind to a checkpoint.
 type EmitFunc func(kind byte, value wire.Layout)
 

@@ -139,8 +139,10 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 		return i.addHeader(body)
 	case replicated.RecordSegment:
 		return i.machine.commits.ImportRecord(&i.codec, body)
+	case replicated.RecordArchivedReply:
+		return i.machine.commits.ImportArchivedReply(&i.codec, body)
 	case replicated.RecordOutcome, replicated.RecordRound, replicated.RecordArrivalSet, replicated.RecordCallers, replicated.RecordCallerChunk,
-		replicated.RecordRetainedRound:
+		replicated.RecordRetainedRound, replicated.RecordArchivedOutcome:
 		return i.machine.barriers.ImportRecord(&i.codec, kind, body)
 	case replicated.RecordLease, replicated.RecordAttachment:
 		return i.machine.leases.ImportRecord(&i.codec, kind, body)

@@ -79,5 +79,6 @@ func (l *Limits) Code(c *wire.Codec) {
 
 // scaleCommitTable passes the table the log time and the limits for the next entry.
 func (m *Machine) scaleCommitTable() {
+	m.commits.HasArchive = m.level >= LevelIntegrity
 	m.commits.ScaleLimits(m.logTime, dedup.Limits{RecordCount: m.scaleLimit(m.limits.CommitRecordCount), RecordBytes: m.scaleLimit(m.limits.CommitRecordBytes)})
 }
