@@ -9,7 +9,6 @@ import (
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/datadir"
-	"holloway.example/rootcast/internal/member/storage"
 	"holloway.example/rootcast/internal/model/admin"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/platform/event"
@@ -51,7 +50,7 @@ func (s *Server) serveRestore(call *adminCall, request admin.RestoreRequest) {
 		firstVersion: request.FirstVersion, importer: statemachine.NewImporter(),
 	}
 	restore.timer, call.onFrame = s.Loop.NewTimer(restore.checkProgress), restore.handleStep
-	restore.runJob(func() error { return storage.CheckEmpty(s.Config.BuildStorageOptions()) }, false)
+	restore.runJob(func() error { return datadir.CheckEmpty(&s.Config) }, false)
 	restore.checkProgress()
 }
 

@@ -87,6 +87,14 @@ func checkVolume(config *base.Config) error {
 	return fmt.Errorf("the volume at %q is not mounted; mount it or a new one, or restart the member to recover without it", retainer.mountPoint)
 }
 
+// CheckEmpty is storage.CheckEmpty, which would accept a bare mount point and make the process forget its volume.
+func CheckEmpty(config *base.Config) error {
+	if err := checkVolume(config); err != nil {
+		return err
+	}
+	return storage.CheckEmpty(config.BuildStorageOptions())
+}
+
 // Create implements vfs.FS.
 func (r *LockRetainer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := r.checkDirectory(); err != nil {

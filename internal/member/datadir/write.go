@@ -33,6 +33,9 @@ func CreateRestoredStore(config *base.Config, machine *statemachine.Machine, gen
 }
 
 func createStore(config *base.Config, machine *statemachine.Machine, isProvisional bool, recovery rejoin.State) (apply.Replicated, error) {
+	if err := checkVolume(config); err != nil {
+		return apply.Replicated{}, err
+	}
 	state := machine.State()
 	initial := apply.Captured{State: state, Index: state.Index, Term: rejoin.InitialTerm, Members: membership.New(config.Members)}
 	hardState := &raftpb.HardState{Commit: new(initial.Index)}
@@ -123,6 +126,9 @@ func discardLog(config *base.Config, store *storage.Store, output rejoin.Output)
 		shouldRetain = err != nil || disk.HasLog()
 		// Whatever Close cannot write was never acknowledged.
 		_ = store.Close()
+	}
+	if err := checkVolume(config); err != nil {
+		return err
 	}
 	if err := storage.Wipe(config.BuildStorageOptions()); err != nil || !shouldRetain {
 		return err
