@@ -39,7 +39,7 @@ Another, on one of those leaves and on a 25th, must then get no error from one a
 | Inspections | Member | The rule | Table |
 | Send windows for commits and fetches | Broker | Fair queue, by user at the leaf | Table |
 | Socket slots; Redis connections | Leaf | The rule | Unit tests |
-| Redis memory | Leaf | Users take turns beyond the pool, and stalled connections are evicted. It leaves 4 MiB to new requests | Unit tests, scenario |
+| Redis memory | Leaf | Users take turns beyond the pool, and stalled connections are evicted, those of the largest user first. It leaves 4 MiB to new requests | Unit tests, scenario |
 | Rate queues | Broker | The rule | Unit test |
 | Partly received requests | All | Half for a restricted user | Unit tests |
 | Pins: number and bytes | Member | The rule; eviction from the largest user | Unit tests, scenario |
@@ -58,6 +58,7 @@ Another, on one of those leaves and on a 25th, must then get no error from one a
 - Barrier outcomes before the last of a name, the callers of rounds with 16,384 or more, and an allgather's record of whether its values were complete.
 - Reads, listings and fetches at a relay or member, which count against the child's connection, and the 8 MiB of unsent requests on a link.
 - The caches, the feeds' retained changes, the log of fingerprints, and transient pins of watches. Losing them costs a fetch or a comparison.
+- The Redis gateway's one command beyond its pool. Beside 1,000 stalled transactions of one user, another's larger commands waited up to 2.9 s, and none failed. A large transaction that idles for 2 s while anybody waits is evicted.
 - The buffers of a loop, at whose limit the slowest connection is closed.
 - Pins that a member has adopted from a peer, and the 8 fetches that it forwards to one.
 - Whatever passes a broker of release 0.9.0, which names no user.

@@ -280,7 +280,7 @@ func (p *memoryPool) grantWaiters(isSelected func(*account) bool) {
 }
 
 // evictStalledAccounts runs periodically while there are waiters. It evicts a stalled
-// overLimitAccount, and the largest stalled accounts in the pool if a waiter would fit there.
+// overLimitAccount, and stalled accounts in the pool if a waiter would fit there: the largest of the user who has most.
 func (p *memoryPool) evictStalledAccounts() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -298,16 +298,19 @@ func (p *memoryPool) evictStalledAccounts() {
 	}) {
 		stalled = slices.DeleteFunc(stalled, func(a *account) bool { return a != p.overLimitAccount && a.isBlockingClient() })
 	}
-	excessBytes := 0
+	excessBytes, userBytes := 0, map[uint32]int{}
 	if slices.ContainsFunc(p.waiters, func(a *account) bool { return a.byteCount+a.request.byteCount <= budget.MaxSmallCommandBytes }) {
 		excessBytes = -maxStalledPoolBytes
 		for _, a := range stalled {
 			if a != p.overLimitAccount {
 				excessBytes += a.byteCount
+				userBytes[a.uid] += a.byteCount
 			}
 		}
 	}
-	slices.SortFunc(stalled, func(first, second *account) int { return cmp.Compare(second.byteCount, first.byteCount) })
+	slices.SortFunc(stalled, func(first, second *account) int {
+		return cmp.Or(cmp.Compare(userBytes[second.uid], userBytes[first.uid]), cmp.Compare(second.byteCount, first.byteCount))
+	})
 	for _, a := range stalled {
 		if a != p.overLimitAccount {
 			if excessBytes <= 0 {

@@ -118,6 +118,25 @@ func TestStalledAccountsLeaveThePoolForSmallCommands(t *testing.T) {
 	})
 }
 
+func TestStalledAccountsOfTheLargestUserAreEvictedFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const smallBytes = maxSmallAccountBytes / 8
+		pool := newTestPool()
+		reserveBytes(t, pool, largeReservationBytes)
+		other, isOtherEvicted := reserveBytes(t, pool, maxSmallAccountBytes)
+		other.account.uid = 1
+		other.account.clientWaitCount.Add(1)
+		for range (selectPoolLimit(0, false) - maxSmallAccountBytes) / smallBytes {
+			held, _ := reserveBytes(t, pool, smallBytes)
+			held.account.clientWaitCount.Add(1)
+		}
+		waiter := reservation{account: openTestAccount(pool, 0)}
+		if err := waiter.growTo(t.Context(), smallBytes); err != nil || isOtherEvicted.Load() {
+			t.Errorf("error = %v, other user's transaction evicted = %t; expected neither", err, isOtherEvicted.Load())
+		}
+	})
+}
+
 func TestIdleTransactionSurvivesBusyPool(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
