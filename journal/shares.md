@@ -63,6 +63,8 @@ Another, on one of those leaves and on a 25th, must then get no error from one a
 - Pins that a member has adopted from a peer, and the 8 fetches that it forwards to one.
 - Whatever passes a broker of release 0.9.0, which names no user.
 
+Key waits and barrier calls have no reservation. If a newcomer puts their user beyond its share, some of their next attempts get `ErrOverloaded`, and the client repeats them.
+
 ## Outcomes for retries
 
 Deduplication records and barrier outcomes each have one horizon. By arithmetic, 8,192 copies with 16 KiB of names each, or 57,000 barriers with long names, moved it past every other user's.
