@@ -98,6 +98,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The size of a TCP segment](segment-size.md)
 - [A slow leader](slow-leader.md)
 - [Slow links](slow-links.md)
+- [Probes of a path between members](path-probes.md)
+- [Checks of a broker's path to the majority](path-checks.md)
+- [One rule for the users' shares](shares.md)
 - [A change of leader at peak](leader-change.md)
 - [Flow control with real processes on one machine](heavy-users.md)
 - [Workloads for slow machines and heavy users](slow-machine-workloads.md)
@@ -117,7 +120,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [A store that outgrows its members' memory](memory-limit.md)
 - [A member that is far behind](catch-up.md)
 - [Rejoining with an old or empty disk](rejoin-protocol.md)
-- [Changing members](membership-changes.md)
+- [Changing members](membership-changes.md), and [recorded replacements](replacements.md)
 - [Backup and restore](backup-restore.md)
 - [The cluster file names the store's generation](store-generations.md)
 - [A second bootstrap](second-bootstrap.md)
@@ -133,6 +136,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Clients and gateways
 
 - [One client core](client-core.md)
+- [Abandoned contenders of a lock](abandoned-contenders.md)
 - [Client retries, failover and the send path](client-retries.md)
 - [CPU cost of the client](client-speed.md)
 - [C and Python clients](c-and-python-clients.md)
