@@ -13,6 +13,10 @@ import (
 	"holloway.example/rootcast/client"
 )
 
+// jobWrapperScript runs the job in $1, and kills its process group when standard input closes: once the job has ended
+// or was canceled, or the worker has died. Otherwise the job's children could run beside its next attempt.
+const jobWrapperScript = `exec 3<&0 </dev/null; ( (read -r _ <&3; kill -KILL 0) & ); exec sh -c "$1" 3<&-`
+
 type worker struct {
 	session *client.Session
 	// name is the lease's ID, so no later process has it.
@@ -78,8 +82,11 @@ func (w *worker) runJob(ctx context.Context, key string) error {
 	if _, err := w.commitOperations(ctx, buildEvent("started", job, w.name)); err != nil {
 		return err
 	}
-	command := exec.CommandContext(ctx, "sh", "-c", string(entry.Value))
-	command.Stdout, command.Stderr, command.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command := exec.CommandContext(ctx, "sh", "-c", jobWrapperScript, "sh", string(entry.Value))
+	command.Stdout, command.Stderr, command.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+	if _, err := command.StdinPipe(); err != nil {
+		return err
+	}
 	outcome := "succeeded"
 	if command.Run() != nil {
 		outcome = "failed"

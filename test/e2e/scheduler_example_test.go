@@ -100,6 +100,14 @@ func TestExamplesSchedulerSurvivesKills(t *testing.T) {
 	}
 }
 
+func TestExamplesSchedulerEndsChildrenOfKilledWorker(t *testing.T) {
+	e := startSchedulerExample(t)
+	lockPath := filepath.Join(t.TempDir(), "lock")
+	e.submitJob(fmt.Sprintf("flock %s sh -c 'echo running; sleep 600' & wait", lockPath))
+	requireNoError(t, e.startRole(1, "work", "1m", "running").command.Process.Kill()) // sendSignal would kill its whole group.
+	runCommand(t, 0, "flock", "--wait", "60", lockPath, "true")
+}
+
 func TestExamplesSchedulerFencesPausedProcesses(t *testing.T) {
 	e := startSchedulerExample(t)
 	deposed := e.startRole(1, "schedule", "1m", "active")
