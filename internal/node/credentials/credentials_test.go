@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"holloway.example/rootcast/internal/node/credentials"
@@ -83,6 +84,19 @@ func TestSavedCredentialsAuthenticateNameAndRole(t *testing.T) {
 		if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
 			t.Errorf("stat %s = %v, %v; expected mode 0600", path, info, err)
 		}
+	}
+}
+
+func TestRenewedCredentialsKeepTheirOwner(t *testing.T) {
+	const owner = 54321
+	directory, issued := t.TempDir(), issueCredentials(t, newAuthority(t), "kv1", event.RoleMember)
+	path := credentials.Path(directory, "kv1")
+	if err := errors.Join(os.WriteFile(path, nil, 0o600), os.Chown(path, owner, owner)); err != nil {
+		t.Skipf("changing a file's owner needs root: %v", err)
+	}
+	var status syscall.Stat_t
+	if err := errors.Join(issued.Save(directory), syscall.Stat(path, &status)); err != nil || status.Uid != owner || status.Size == 0 {
+		t.Errorf("the file has owner %d, size %d and error %v, expected owner %d and contents", status.Uid, status.Size, err, owner)
 	}
 }
 

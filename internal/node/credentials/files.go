@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -59,8 +60,25 @@ func (f keyFile) write(path string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("write credentials: %w", err)
 	}
-	if err := renameio.WriteFile(path, contents, 0o600, renameio.WithTempDir(directory), renameio.IgnoreUmask()); err != nil {
+	if err := replaceKeepingOwner(path, contents); err != nil {
 		return fmt.Errorf("write credentials: %w", err)
 	}
 	return nil
+}
+
+// replaceKeepingOwner lets a node on this machine read its file after root has renewed it. Any other user becomes the owner.
+func replaceKeepingOwner(path string, contents []byte) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // It only removes the temporary file after an error.
+	var previous syscall.Stat_t
+	if syscall.Stat(path, &previous) == nil {
+		_ = file.Chown(int(previous.Uid), int(previous.Gid))
+	}
+	if _, err := file.Write(contents); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
 }
