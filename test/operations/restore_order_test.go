@@ -20,12 +20,22 @@ func (d *deployment) rebootWithoutQuorum(rebooted, absent *devcluster.Node) {
 	d.StartNodes(rebooted)
 }
 
-// forceRecovery repeats the command, which members refuse while an election may still succeed.
+// forceRecovery repeats the command, which is refused until the members have started.
 func (d *deployment) forceRecovery(flags ...string) {
 	arguments := append([]string{"member", "force-recover", "--cluster", d.ClusterFile}, flags...)
 	waitUntil(d.Ctx, d.T, func() error {
 		return exec.CommandContext(d.Ctx, testcluster.BuildBinary(d.T), arguments...).Run()
 	})
+}
+
+func TestForceRecoverWaitsForMemberThatHasJustStarted(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
+	member := d.Members[0]
+	d.KillNodes(member)
+	requireNoError(t, os.RemoveAll(member.WitnessDirectory))
+	d.StartNodes(member)
+	d.waitForLog(member, "neither votes nor serves until it has recovered", 1)
+	requireContains(t, d.runAdminCommand(0, "member", "force-recover"), "continues its log")
 }
 
 // The replaced store is not the backup's. The restore uses a copy of the cluster file from before that store, after every node has rebooted.

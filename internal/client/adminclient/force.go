@@ -14,6 +14,7 @@ import (
 	"holloway.example/rootcast/internal/model/admin"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 // ForcedStore is the result of ForceRecover.
@@ -30,7 +31,7 @@ type ForcedStore struct {
 // The log may end with a promotion, which only the new store applies. The promoted member is no founder, and cannot
 // recover unless the founders are a majority of the larger group too. Otherwise another request, which includes it, replaces that store.
 func (c *Client) ForceRecover(ctx context.Context, selectedStore kv.StoreID) (ForcedStore, error) {
-	forced, err := c.requestForce(ctx, selectedStore)
+	forced, err := c.waitForForce(ctx, selectedStore)
 	if err != nil {
 		return ForcedStore{}, err
 	}
@@ -56,6 +57,24 @@ func (c *Client) ForceRecover(ctx context.Context, selectedStore kv.StoreID) (Fo
 			`unless "rootcast status" shows a leader, repeat this command`, forced.voter.Name, forced.store)
 	}
 	return ForcedStore{Store: forced.store, Generation: generation, VoterName: forced.voter.Name}, err
+}
+
+// errEarlyForce is the refusal of a member that has had a leader recently, or has just started.
+var errEarlyForce = errors.New(admin.EarlyForceRefusal)
+
+// waitForForce repeats requestForce, and so all of its checks, while a member refuses with errEarlyForce.
+func (c *Client) waitForForce(ctx context.Context, selectedStore kv.StoreID) (*forceAttempt, error) {
+	forced, err := c.requestForce(ctx, selectedStore)
+	for errors.Is(err, errEarlyForce) {
+		refusal := err
+		if poll.Sleep(ctx, retryInterval) {
+			forced, err = c.requestForce(ctx, selectedStore)
+		}
+		if err != nil && ctx.Err() != nil && !errors.Is(err, kv.ErrOutcomeUnknown) {
+			return nil, kv.Errorf(kv.CodeUnavailable, "%v", refusal)
+		}
+	}
+	return forced, err
 }
 
 // forceAttempt is an accepted admin.ForceRequest.
@@ -104,8 +123,10 @@ func (c *Client) requestForce(ctx context.Context, selectedStore kv.StoreID) (*f
 		} else if errors.Is(err, kv.ErrOutcomeUnknown) {
 			return nil, fmt.Errorf("member %s: %w", voter.Name, err)
 		}
-		if refusal, ok := errors.AsType[*kv.Error](err); ok && refusal.Code == kv.CodeUnavailable {
-			err = errors.New(refusal.Message) // A refusal is final: only an operator should repeat this command.
+		if refusal, ok := errors.AsType[*kv.Error](err); ok && refusal.Message == admin.EarlyForceRefusal {
+			err = errEarlyForce
+		} else if ok && refusal.Code == kv.CodeUnavailable {
+			err = errors.New(refusal.Message) // Any other refusal is final: only an operator should repeat this command.
 		}
 		refusals = append(refusals, fmt.Errorf("  member %s: %w", voter.Name, err))
 	}

@@ -50,8 +50,10 @@ func (s *Supervisor) checkForce(status kv.Status, selection rejoin.Selection) er
 		return errors.New("the member was removed; use a cluster file that lists the current members")
 	case !s.IsReady():
 		return errors.New("the member's disk is busy or has failed")
-	case s.TickCount-s.leaderTick < minLeaderlessTicks || len(status.AwaitedMembers) == 0:
-		return errors.New("an election or an automatic recovery may still succeed; try again in a few seconds")
+	case s.TickCount-s.leaderTick < minLeaderlessTicks:
+		return errors.New(admin.EarlyForceRefusal)
+	case len(status.AwaitedMembers) == 0:
+		return errors.New("it awaits no member, so an election or an automatic recovery may still succeed")
 	}
 	// The status includes the members that answer no poll: learners, and voters that are out of service.
 	for _, member := range status.Members {

@@ -11,6 +11,9 @@ import (
 // generationLevel is the highest feature level of the first release whose stores have generations.
 const generationLevel = 7
 
+// EarlyForceRefusal is the message of a member that has not been without a leader for long enough to accept a ForceRequest.
+const EarlyForceRefusal = "an election or an automatic recovery may still succeed; try again in a few seconds"
+
 // ForceRequest asks a member to continue its log as a new store.
 type ForceRequest rejoin.ForceRequest
 
