@@ -53,6 +53,12 @@ func addClientFlags(command *cobra.Command, timeout time.Duration) *clientFlags 
 	return f
 }
 
+// describeUnlimitedWait corrects the help of a command whose default timeout does not end its wait.
+func (f *clientFlags) describeUnlimitedWait() {
+	flag := f.command.Flags().Lookup("timeout")
+	flag.DefValue, flag.Usage = "0s", flag.Usage+" (default no limit)" // pflag prints no zero default.
+}
+
 func (f *clientFlags) resolveEndpoints() ([]string, error) {
 	if f.command.Flags().Changed("endpoint") {
 		return f.endpoints, nil

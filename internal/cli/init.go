@@ -59,6 +59,11 @@ admin.pem off the nodes.`,
 			if err != nil {
 				return err
 			}
+			for _, member := range cluster.Members {
+				if brokers.isInRack(member.Name) {
+					command.PrintErrf("rootcast: %s is a member, so its rack has no broker of that name. If it runs jobs, add a broker with another name to the cluster file.\n", member.Name)
+				}
+			}
 			return printSuccessMessage(command,
 				"Wrote %s and %s with store_id %s (members: %d, brokers: %d).\n"+
 					"Next, run \"rootcast member bootstrap\" once on each member, and then \"rootcast member run\".",
@@ -84,6 +89,14 @@ admin.pem off the nodes.`,
 type brokerFlags struct {
 	hostLists, relayLists, rackLists []string
 	hostFile, slurmTopologyFile      string
+	// racks is set by addToFile.
+	racks []config.Rack
+}
+
+func (f *brokerFlags) isInRack(name string) bool {
+	return slices.ContainsFunc(f.racks, func(rack config.Rack) bool {
+		return slices.ContainsFunc(rack.Hosts, func(host string) bool { return strings.EqualFold(host, name) })
+	})
 }
 
 func (f *brokerFlags) addToFile(file *config.File, flags *pflag.FlagSet) error {
@@ -116,7 +129,7 @@ func (f *brokerFlags) addToFile(file *config.File, flags *pflag.FlagSet) error {
 		}
 		racks = append(racks, listed...)
 	}
-	file.Brokers = slices.Concat(relays, brokers)
+	file.Brokers, f.racks = slices.Concat(relays, brokers), racks
 	return file.AddRacks(racks)
 }
 

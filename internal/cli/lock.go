@@ -34,6 +34,7 @@ version of the key ` + lockKeyVariable + `, which exists while the lock is held.
 		Args: requireArguments(2, math.MaxInt),
 	}
 	runner := addProgramFlags(command)
+	runner.describeUnlimitedWait()
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if command.ArgsLenAtDash() != 1 {
 			return newUsageError(command, "expected one NAME, and then -- before PROGRAM")

@@ -21,6 +21,15 @@ func TestWrongArgumentCountPrintsUsage(t *testing.T) {
 	}
 }
 
+func TestHelpOfUnlimitedWaitsNamesNoTimeout(t *testing.T) {
+	for _, name := range []string{"lock", "watch"} {
+		var output bytes.Buffer
+		if Run(t.Context(), []string{name, "--help"}, nil, &output, &output); !strings.Contains(output.String(), "how long to wait and retry (default no limit)\n") {
+			t.Errorf("the help of %s is %q, expected no default for --timeout", name, &output)
+		}
+	}
+}
+
 func checkWrongEndpoints(t *testing.T, respSocket string) {
 	for endpoint, expected := range map[string]string{t.TempDir(): "not a socket", os.DevNull: "not a socket", respSocket: "another protocol"} {
 		commandRunner{t: t, endpoint: endpoint}.expectFailure(exitFinalError, expected, "put", "key", "value")

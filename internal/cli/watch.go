@@ -39,6 +39,7 @@ unless --count or --timeout is given.`,
 		Args: requireArguments(0, 1),
 	}
 	watch := &watchCommand{clientFlags: addClientFlags(command, defaultTimeout)}
+	watch.describeUnlimitedWait()
 	command.Flags().StringVar(&watch.prefix, "prefix", "", "watch every key that starts with `prefix`")
 	command.Flags().StringVar(&watch.afterToken, "after", "", "print only the changes after the snapshot of this `token`")
 	command.Flags().Var(newDecimalFlag(&watch.batchCount, 0), "count", "exit after this many batches; 0 is no limit")

@@ -239,6 +239,8 @@ func (s *Server) serveRestricted(r *Request, message wire.Request, serve func())
 		s.access.authorize(r, kv.Access.CheckAnyWrite, serve)
 	case *wire.Commit:
 		s.commits.serveRestrictedCommit(r, message)
+	case *wire.Survey:
+		r.Fail(errSurveyDenied)
 	default:
 		r.Fail(kv.Errorf(kv.CodePermissionDenied, "a request of type %d needs full access, which user %d lacks", message.Type(), r.connection.account.user))
 	}

@@ -119,10 +119,12 @@ func (s *Server) handleSurveyQuery(c *connection, id uint64) error {
 	return nil
 }
 
+var errSurveyDenied = kv.Errorf(kv.CodePermissionDenied, "only root and a broker's own user may survey the brokers")
+
 // serveSurvey needs full access, because a survey wakes every broker of the cluster.
 func (s *Server) serveSurvey(r *Request, message *wire.Survey) {
 	if s.broker == nil || r.connection.peer.Role != event.RoleLocal {
-		r.Fail(kv.Errorf(kv.CodePermissionDenied, "only root and a broker's own user may survey the brokers"))
+		r.Fail(errSurveyDenied)
 		return
 	}
 	s.broker.SurveyBrokers(message, forwardReply[*wire.StatusReply](r))

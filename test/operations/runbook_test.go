@@ -91,6 +91,7 @@ func (r *runbook) manageUsers() {
 	r.runAsSecondUser(0, "", "put", "job/42/a", "1")
 	r.runAsSecondUser(2, "permission denied", "put", "config/a", "1")
 	r.runAsSecondUser(2, "permission denied", "get", r.background.key)
+	r.runAsSecondUser(2, "may survey the brokers", "status", "--brokers")
 	r.runAsSecondUser(2, "quota exceeded", "put", "job/42/b", strings.Repeat("x", 1024))
 	r.runAdminCommand(0, "quota", "set", "job/42/", "4GiB")
 	r.runAsSecondUser(0, "", "put", "job/42/b", strings.Repeat("x", 1024))

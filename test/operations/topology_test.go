@@ -20,7 +20,7 @@ func TestInitTakesRacksAndTopologyPrintsThem(t *testing.T) {
 	requireNoError(t, os.WriteFile(slurmFile, []byte("SwitchName=s0 Nodes=kv1,n[08-11]\nSwitchName=top Switches=s0\n"), 0o600))
 	arguments := []string{"init", "--dir", directory, "--member", "kv1=kv1:7400", "--brokers", "login", "--slurm-topology", slurmFile, "--rack"}
 	requireContains(t, runRootcast(t, 2, append(slices.Clone(arguments), "gpu[1-3]")...), "expected NAME=LIST")
-	runRootcast(t, 0, append(arguments, "gpus=gpu[1-3]")...)
+	requireContains(t, runRootcast(t, 0, append(arguments, "gpus=gpu[1-3]")...), "kv1 is a member, so its rack has no broker")
 	const expected = `kv1 (member, children: 3)
   gpu1 (relay of gpus, children: 2)
     gpu[2-3]

@@ -133,7 +133,7 @@ func (c *Cluster) validateNodes() error {
 		case lowerName == credentials.AdminName:
 			return fmt.Errorf("node name %q is reserved for the administrator's certificate", name)
 		case names[lowerName]:
-			return fmt.Errorf("duplicate node name %q", name)
+			return fmt.Errorf("duplicate node name %q: list each node once, and give a broker on a member's machine another name and port", name)
 		case namesByAddress[lowerAddress] != "":
 			return fmt.Errorf("nodes %q and %q have the same address %q", namesByAddress[lowerAddress], name, address)
 		}
