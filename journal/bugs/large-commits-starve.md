@@ -9,3 +9,4 @@
 - **Test:** `TestBacklogOfSmallCommitsIsNotChargedToLargeOne`, `TestCommittedFragmentsLeaveTheCongestionWindow`, and the scenario of this name. On four shared cores its median was 5.3 s before.
   With the first change it was 0.05 to 2.8 s, and with both 0.055 to 0.072 s in eight runs.
 - **Cost:** a large commit that is over four times slower than its estimate gets more than a seventh of the state machine's time.
+  Three alternating runs of `noisy` with `--phases values,batches` had 8 to 54% of steal time, so they bound no cost: beside large values, handoff p99 was 70 to 285 ms before and 19 to 266 ms after.
