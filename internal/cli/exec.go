@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"os/exec"
+	"os/signal"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,6 +98,14 @@ func (f *layoutFlags) resolve(command *cobra.Command, options *pmi.Options) erro
 	return err
 }
 
+func hasControllingTerminal() bool {
+	terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err == nil {
+		_ = terminal.Close()
+	}
+	return err == nil
+}
+
 func runLauncher(flags *clientFlags, options pmi.Options) error {
 	command := flags.command
 	options.Environment = flags.buildEnvironment()
@@ -103,6 +114,13 @@ func runLauncher(flags *clientFlags, options pmi.Options) error {
 	signals, stop := catchJobSignals()
 	defer stop()
 	options.Signals = signals
+	// With a terminal, SIGTSTP is the user's request to stop the launcher.
+	if !hasControllingTerminal() {
+		notices := make(chan os.Signal, 1)
+		signal.Notify(notices, syscall.SIGTSTP)
+		defer signal.Stop(notices)
+		options.SuspensionNotices = notices
+	}
 	connecting, finishConnecting := cancelOnStopSignal(command.Context(), signals)
 	command.SetContext(connecting)
 	err := flags.runInSession(func(ctx context.Context, current *invocation) error {

@@ -239,10 +239,6 @@ func (l *launcher) takePuts() (puts []client.Operation) {
 	return puts
 }
 
-func (l *launcher) newPutOperation(name string, value []byte) client.Operation {
-	return client.PutWithLeaseOperation(l.formatName(name), value, l.leaseID)
-}
-
 func (l *launcher) commitOperations(operations ...client.Operation) error {
 	ctx, cancel := l.newRequestContext()
 	defer cancel()

@@ -5,7 +5,7 @@
 // the lease of the launcher that wrote it, so none outlives the job even if all are killed.
 //
 //	pmi/node/INDEX    the launcher's layout; each launcher watches the next one's
-//	pmi/watcher/INDEX empty: the launcher applies a request for preemption in pmi/reserve, unlike those of 0.7.0 and earlier
+//	pmi/watcher/INDEX whether the launcher is suspended; it applies a request for preemption in pmi/reserve, unlike those of 0.7.0 and earlier
 //	pmi/nonce         random text, from which the PMI key space gets its name
 //	pmi/kvs/KEY       the ranks' puts
 //	pmi/fence/G/S/N   the PMIx data of node N, for fence number S of the group of ranks G
@@ -31,7 +31,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"strconv"
 	"sync"
@@ -75,6 +74,8 @@ type Options struct {
 	FinalizeTimeout time.Duration
 	// Signals has the launcher's signals. SIGUSR1 and SIGUSR2 go to the node's ranks, SIGTERM preempts the job, and any other fails it.
 	Signals <-chan os.Signal
+	// SuspensionNotices has the signals that announce a SIGSTOP to the whole job. It may be nil.
+	SuspensionNotices <-chan os.Signal
 }
 
 // JobError is the failure of a job, on any node.
@@ -91,13 +92,13 @@ func (e *JobError) Error() string {
 	return fmt.Sprintf("the job failed on node %d: %s", e.NodeIndex, e.Reason)
 }
 
-// launcher is the state of Run. Its fields are constant once ranks run, except for exchange, mpich and those of a preemption.
+// launcher is the state of Run. Its fields are constant once ranks run, except for keys, exchange, mpich and those of a preemption.
 type launcher struct {
 	Options
 	storeClient          *client.Client
 	session              *client.Session
 	firstRank, rankCount int
-	leaseID              client.LeaseID
+	keys                 leasedKeys
 	nonce                string
 	exchange             exchange
 	mpich                mpichState
@@ -143,7 +144,7 @@ func Run(ctx context.Context, storeClient *client.Client, session *client.Sessio
 	if err := kv.ValidatePrefix(options.Prefix); err != nil {
 		return err
 	}
-	l := &launcher{Options: options, storeClient: storeClient, session: session}
+	l := &launcher{Options: options, storeClient: storeClient, session: session, keys: leasedKeys{puts: map[string]leasedPut{}}}
 	if err := kv.CheckLimit("prefix size in bytes", len(options.Prefix), kv.MaxKeyBytes-len("pmi/kvs/")-maxKeyBytes); err != nil {
 		return err
 	}
@@ -184,17 +185,16 @@ func Run(ctx context.Context, storeClient *client.Client, session *client.Sessio
 	l.refusal = newProgramRefusal(l.rankCount)
 	l.ranks.Go(l.superviseProcesses)
 	l.ranks.Go(l.killRefusedPrograms)
-	lease, err := l.register()
-	if lease != nil {
-		defer l.revokeLease(lease)
-	}
-	if err != nil {
+	defer l.revokeLeases()
+	if err := l.register(); err != nil {
 		if failure, ok := errors.AsType[*JobError](context.Cause(l.running)); ok {
 			return failure
 		}
 		return err
 	}
-	l.monitors.Go(func() { l.fail(l.keepLease(lease)) })
+	lease := l.keys.lease
+	l.monitors.Go(func() { l.keepLease(lease) })
+	l.monitors.Go(func() { l.handleSuspensions(l.SuspensionNotices) })
 	l.monitors.Go(l.watchAbort)
 	l.monitors.Go(l.publishPreemption)
 	defer l.monitors.Wait()
@@ -218,8 +218,10 @@ func (l *launcher) waitForProcesses() {
 
 func (l *launcher) formatName(name string) string { return l.Prefix + "pmi/" + name }
 
+func formatNodeName(nodeIndex int) string { return "node/" + strconv.Itoa(nodeIndex) }
+
 func (l *launcher) formatNodeKey(nodeIndex int) string {
-	return l.formatName("node/" + strconv.Itoa(nodeIndex))
+	return l.formatName(formatNodeName(nodeIndex))
 }
 
 func (l *launcher) getNextNodeIndex() int { return (l.NodeIndex + 1) % l.Layout.nodeCount }
@@ -228,27 +230,22 @@ func (l *launcher) newRequestContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(l.job, l.Timeout)
 }
 
-// register returns the lease, if it was granted, even with an error.
-func (l *launcher) register() (*client.Lease, error) {
+// register sets the lease, if it was granted, even with an error.
+func (l *launcher) register() error {
 	ctx, cancel := context.WithTimeout(l.running, l.Timeout)
 	defer cancel()
-	ttl := l.LeaseTTL
-	if ttl >= client.MinLeaseTTL && ttl <= client.MaxTTL {
-		// An outage can begin a third of the lease's TTL after its last renewal.
-		ttl = min(ttl*3/2, client.MaxTTL)
-	}
-	lease, err := l.session.GrantLease(ctx, ttl)
+	lease, err := l.session.GrantLease(ctx, l.getLeaseTTL())
 	if errors.Is(err, client.ErrOutcomeUnknown) { // A lease that nobody knows has no effect.
-		return nil, fmt.Errorf("%w: no lease was confirmed, so no rank was started: %s", client.ErrUnavailable, err.Error())
+		return fmt.Errorf("%w: no lease was confirmed, so no rank was started: %s", client.ErrUnavailable, err.Error())
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	l.leaseID = lease.ID()
+	l.keys.setLease(lease)
 	key := l.formatNodeKey(l.NodeIndex)
 	operations := []client.Operation{
-		client.PutWithLeaseOperation(key, []byte(l.Layout.formatMapping()), l.leaseID),
-		l.newPutOperation("watcher/"+strconv.Itoa(l.NodeIndex), nil),
+		l.newPutOperation(formatNodeName(l.NodeIndex), []byte(l.Layout.formatMapping())),
+		l.newPutOperation(formatWatcherName(l.NodeIndex), []byte(runningState)),
 	}
 	if l.NodeIndex == 0 {
 		operations = append(operations,
@@ -258,7 +255,7 @@ func (l *launcher) register() (*client.Lease, error) {
 	if errors.Is(err, client.ErrConditionFailed) {
 		err = fmt.Errorf("key %q exists: another launcher has node index %d, or an earlier attempt had this prefix", key, l.NodeIndex)
 	}
-	return lease, err
+	return err
 }
 
 func (l *launcher) reserveBytes(name string, byteCount int) client.Operation {
@@ -266,14 +263,6 @@ func (l *launcher) reserveBytes(name string, byteCount int) client.Operation {
 }
 
 func buildPadding(byteCount int) []byte { return bytes.Repeat([]byte{'-'}, byteCount) }
-
-func (l *launcher) revokeLease(lease *client.Lease) {
-	ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
-	defer cancel()
-	if _, err := lease.Revoke(ctx); err != nil {
-		slog.Warn("the job's keys remain until their lease expires", "prefix", l.Prefix, "error", err)
-	}
-}
 
 // waitForNodes commits puts, and arrives at a barrier whose ranks are the nodes.
 func (l *launcher) waitForNodes(ctx context.Context, name string, puts ...client.Operation) error {
@@ -304,6 +293,7 @@ func (l *launcher) runJob() error {
 	if l.Layout.nodeCount > 1 {
 		l.monitors.Go(l.watchExitedNodes)
 		l.monitors.Go(l.shareRefusal)
+		l.monitors.Go(l.pollNextNodeState)
 	}
 	l.exchange.events = make(chan rankEvent, 2*l.rankCount)
 	if l.pmix != nil {
@@ -335,26 +325,6 @@ func (l *launcher) runJob() error {
 	// After the next barrier, launchers delete their keys.
 	stopWatch()
 	return l.agreeOnOutcome()
-}
-
-// keepLease returns once the lease is lost or the job has ended. The job outlasts an outage
-// of the store that is shorter than Timeout, during which no lease expires.
-func (l *launcher) keepLease(lease *client.Lease) error {
-	for {
-		select {
-		case <-l.job.Done():
-			return nil
-		case <-lease.Done():
-		}
-		ctx, cancel := l.newRequestContext()
-		resumed, err := l.session.ResumeLease(ctx, l.leaseID)
-		cancel()
-		if err != nil {
-			return fmt.Errorf("renew the launcher's lease: %w", err)
-		}
-		context.AfterFunc(l.job, resumed.Close)
-		lease = resumed
-	}
 }
 
 // startNodeWatch fails the job if a launcher's key is gone before stop is called.

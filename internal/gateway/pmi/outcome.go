@@ -321,7 +321,7 @@ func (l *launcher) isCanceled(ctx context.Context) bool {
 	if _, err := l.session.Get(ctx, l.formatNodeKey(l.NodeIndex)); !errors.Is(err, client.ErrNotFound) {
 		return false
 	}
-	lease, err := l.session.ResumeLease(ctx, l.leaseID)
+	lease, err := l.session.ResumeLease(ctx, l.keys.getLeaseID())
 	if err == nil {
 		lease.Close()
 	}
