@@ -50,13 +50,13 @@ print(f"step status {os.waitpid(step, 0)[1]}, continued {signal.SIGCONT in signa
 	job.requireExit(2, "step status 0, continued False;")
 }
 
-// checkUnmarkedRankKeepsStep has a rank whose real limit prevents the launcher's mark. Its child, in which the signal stays pending, delays the end of the walks.
+// checkUnmarkedRankKeepsStep has a rank whose real limits prevent the launcher's mark. Its child, in which the signal stays pending, delays the end of the walks.
 func checkUnmarkedRankKeepsStep(f *fixture) {
 	const script = `use POSIX; $| = 1;
 		unless (fork) { sigprocmask(SIG_BLOCK, POSIX::SigSet->new(SIGTERM)); print "started\n"; sleep 3; exit }
 		$SIG{TERM} = sub { $SIG{TERM} = "DEFAULT"; sigprocmask(SIG_SETMASK, POSIX::SigSet->new); fork or exec "sh", "-c", "sleep 1 && echo saved"; exit };
 		print "ready\n"; sleep 600`
-	job := f.startProgram(1, "rootcast", "exec", "-n", "1", "--pmix-helper=", "prlimit", "--rttime=1000000", "perl", "-e", script)
+	job := f.startProgram(1, "rootcast", "exec", "-n", "1", "--pmix-helper=", "prlimit", "--rttime=1000000", "--rss=1000000000", "perl", "-e", script)
 	job.waitForOutput("started")
 	job.waitForOutput("ready")
 	requireNoError(f.T, job.command.Process.Signal(syscall.SIGTERM))

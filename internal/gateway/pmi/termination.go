@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
-// terminationTimeout is the time from SIGTERM to SIGKILL in a job that has failed and is not preempted.
-const terminationTimeout = 3 * time.Second
+const (
+	// terminationTimeout is the time from SIGTERM to SIGKILL in a job that has failed and is not preempted.
+	terminationTimeout = 3 * time.Second
+	// listingTimeout bounds the first listing of a preempted job's processes, in which a read of /proc can block. SIGKILL follows it.
+	listingTimeout = 30 * time.Second
+)
 
 // superviseProcesses handles the launcher's signals, and returns once the job is stopping and all its processes on this node have ended.
 func (l *launcher) superviseProcesses() {
@@ -16,7 +20,7 @@ func (l *launcher) superviseProcesses() {
 	go l.handleSignals()
 	<-l.running.Done()
 	gracePeriod := max(l.GracePeriod, terminationTimeout)
-	graceTimer := time.AfterFunc(gracePeriod, l.kill)
+	graceTimer := time.AfterFunc(max(gracePeriod, listingTimeout), l.kill)
 	defer graceTimer.Stop()
 	// isPreempted is read late: if a scheduler signals all processes, a rank can die before the launcher has its own SIGTERM.
 	failureTimer := time.AfterFunc(terminationTimeout, func() {

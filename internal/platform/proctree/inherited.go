@@ -32,7 +32,7 @@ func (m limitMarker) isAbsentFrom(pid int) bool {
 	return m != 0 && readLimit(pid, unix.RLIMIT_LOCKS) > uint64(m)
 }
 
-// readLimit returns the soft value of RLIMIT_LOCKS or RLIMIT_RTTIME of the process pid, or 0 if it is unknown.
+// readLimit returns the soft value of RLIMIT_LOCKS, RLIMIT_RSS or RLIMIT_RTTIME of the process pid, or 0 if it is unknown.
 func readLimit(pid, resource int) uint64 {
 	// prlimit(2) fails for a set-group-ID program, and /proc for a hidden process.
 	var limit unix.Rlimit
@@ -44,10 +44,14 @@ func readLimit(pid, resource int) uint64 {
 		return 0
 	}
 	limits, _ := process.Limits()
-	if resource == unix.RLIMIT_RTTIME {
+	switch resource {
+	case unix.RLIMIT_RTTIME:
 		return limits.RealtimeTimeout
+	case unix.RLIMIT_RSS:
+		return limits.ResidentSet
+	default:
+		return limits.FileLocks
 	}
-	return limits.FileLocks
 }
 
 func (t *Tree) listInheritedProcesses() map[int]uint64 {

@@ -185,28 +185,35 @@ func (s *sigtermSender) updateRecipient(pid int, recipient *recipient) {
 
 // originMarkBase plus a process ID is the origin mark of that process.
 //
-// The mark is the soft value of RLIMIT_RTTIME, which fork and exec preserve. The limit applies only
-// to real-time tasks, and the value is over 35 years of CPU time, so it has no effect.
+// The mark is the soft value of a limit, which fork and exec preserve. It has no effect: RLIMIT_RTTIME applies only to
+// real-time tasks, and the value is over 35 years of CPU time. Linux does not enforce RLIMIT_RSS.
 const originMarkBase uint64 = 1 << 50
 
+// originMarkResources are the limits that can hold a mark. A process uses the first for which it has no real value.
+var originMarkResources = []int{unix.RLIMIT_RTTIME, unix.RLIMIT_RSS}
+
 func setOriginMark(pid int) error {
-	var limit unix.Rlimit
-	if err := unix.Prlimit(pid, unix.RLIMIT_RTTIME, nil, &limit); err != nil {
-		return err
+	for _, resource := range originMarkResources {
+		var limit unix.Rlimit
+		if err := unix.Prlimit(pid, resource, nil, &limit); err != nil {
+			return err
+		}
+		if limit.Cur >= originMarkBase {
+			limit.Cur = originMarkBase + uint64(pid)
+			return unix.Prlimit(pid, resource, &limit, nil)
+		}
 	}
-	if limit.Cur < originMarkBase {
-		return os.ErrExist // The process has a real limit.
-	}
-	limit.Cur = originMarkBase + uint64(pid)
-	return unix.Prlimit(pid, unix.RLIMIT_RTTIME, &limit, nil)
+	return os.ErrExist // The process has real limits.
 }
 
 // readOriginMark returns the ID of the process whose mark pid has, or 0.
 func readOriginMark(pid int) (originPID int) {
 	// pidLimit is the kernel's upper bound on pid_max.
 	const pidLimit = 1 << 22
-	if offset := readLimit(pid, unix.RLIMIT_RTTIME) - originMarkBase; offset <= pidLimit {
-		return int(offset)
+	for _, resource := range originMarkResources {
+		if offset := readLimit(pid, resource) - originMarkBase; offset <= pidLimit {
+			return int(offset)
+		}
 	}
 	return 0
 }

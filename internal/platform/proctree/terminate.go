@@ -17,7 +17,7 @@ import (
 // when no process is left that the caller is permitted to signal. Start fails afterwards.
 //
 // A process that is created in response to the SIGTERM, such as a step of a checkpoint, gets only SIGKILL.
-// onSent, unless it is nil, is called once the processes that existed at the call have had their SIGTERM.
+// onSent, unless it is nil, is called after the signals of the first walk, and again once all processes that existed at the call have had theirs.
 func (t *Tree) Terminate(ctx context.Context, onSent func()) {
 	t.startMutex.Lock()
 	t.isTerminating = true
@@ -39,10 +39,13 @@ func (t *Tree) Terminate(ctx context.Context, onSent func()) {
 // signalAndWait returns once no process is left that the caller may signal, or ctx has ended.
 func (t *Tree) signalAndWait(ctx context.Context, onSent func()) {
 	sender := sigtermSender{tree: t, recipients: map[int]*recipient{}, earlyPIDs: map[int]bool{}}
-	isIncomplete := sender.signalAllWorkers(ctx)
-	if onSent != nil {
-		onSent()
+	if onSent == nil {
+		onSent = func() {}
 	}
+	sender.signalWorkers(ctx)
+	onSent()
+	isIncomplete := sender.signalAllWorkers(ctx)
+	onSent()
 	for interval := minPollInterval; t.hasSignalableProcess(); interval = min(2*interval, maxPollInterval) {
 		select {
 		case <-ctx.Done():
