@@ -8,7 +8,7 @@ parents [got SIGCHLD](bugs/preemption-sigchld-blocks-checkpoint.md), and [a stal
 
 ## Design
 
-Just before its signal, each process gets a mark with its own ID, as the soft value of `RLIMIT_RTTIME`. `fork` copies it. So any process that is found later, even an orphan in a new session, names the signaled ancestor that it followed.
+Just before its signal, each process gets a mark with its own ID, as the soft value of `RLIMIT_RTTIME`, or of `RLIMIT_RSS` if the first has a real value. `fork` copies it. So any process that is found later, even an orphan in a new session, names the signaled ancestor that it followed.
 
 | A process that is found has | It is |
 |---|---|
@@ -45,6 +45,8 @@ It also signaled each level as it found it, for the least delay. A model testing
 
 - A worker that a surviving process starts between its mark and its signal counts as a step, and gets only SIGKILL. That is one system call apart, or below a responding ancestor as many as the job has responders.
 - A process that takes the signal with `signalfd`, is not the launcher's own child, and exits before the next walk, counts as having died of it. A step that it left in the background then gets SIGTERM.
-- A process with a real `RLIMIT_RTTIME`, or whose limits may not be changed, has its children listed before its signal instead, and [new orphans count as its steps](bugs/unmarked-rank-step-gets-sigterm.md).
+- A process with real values of both limits, or whose limits may not be changed, has its children listed before its signal instead, and [new orphans count as its steps](bugs/unmarked-rank-step-gets-sigterm.md).
 - Signals are not simultaneous. A consumer that is older than its producer, as through a named pipe, can see the end of its input first.
 - If `hidepid` hides a parent, its children are found by a scan of the visible processes, or once they are orphans.
+- `scancel --signal=USR1` reaches a rank twice. The launcher cannot tell whether the sender has signaled the ranks too: Slurm does with `proctrack/cgroup` or `linuxproc`, but they are outside the group that `proctrack/pgid` signals. Not forwarding would lose the signal there.
+- A launcher of 0.9.0 deletes a preempted job's prefix after `--timeout`, which ends the grace period of newer launchers in the same job. That commit is the same as a user's cancellation, so a launcher that ignored it would ignore those too.

@@ -1,4 +1,4 @@
-"""Every worker gets SIGTERM, also beside a process with a handler that the launcher cannot mark.
+"""Every worker gets SIGTERM, also beside a process with a handler whose RLIMIT_RTTIME cannot hold a mark.
 
 The job has a real RLIMIT_RTTIME. Each of 4 ranks has one child with a handler, and is starting 200 workers when the
 launcher gets SIGTERM. A missed worker makes the job last for its grace period. With --control, the job has no such
