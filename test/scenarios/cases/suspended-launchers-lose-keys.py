@@ -28,10 +28,10 @@ pmi cmd=finalize
 
 def start_job(prefix: str) -> list[subprocess.Popen]:
     flags = ["-n", str(NODE_COUNT), "--ranks-per-node=1", f"--prefix={prefix}", f"--ttl={TTL_SECONDS}s"]
+    program = ["--pmix-helper=", "sh", "-c", RANK_SCRIPT, str(gate)]
     launchers = [
         cluster.start_process(
-            [cluster.executable, "exec", *flags, "--pmix-helper=", f"--node-index={index}"]
-            + ["sh", "-c", RANK_SCRIPT, str(gate)],
+            [cluster.executable, "exec", *flags, f"--node-index={index}", *program],
             env=cluster.build_environment(index % 2),
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
