@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -69,6 +70,19 @@ func TestTopNamesBusyPrefixAndUnmeasuredNodes(t *testing.T) {
 	requireContains(t, d.runAdminCommand(2, "top", "--sort", "keys"), `--sort is "keys"`)
 	d.stopNodes(d.Brokers[3], d.Members[2])
 	d.waitForOutput(runTop, "measured 3 of 4 brokers", "no answer 1: compute4", "no answer member kv3: ")
+}
+
+// The brokers have no parent, and replace their links to the members during the measurement.
+func TestTopMeasuresBrokersWhileMembersRecover(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 3, brokerCount: 3, fanout: 2})
+	d.waitForEqualRoots()
+	d.KillNodes(d.Members...)
+	for _, member := range d.Members[:2] {
+		requireNoError(t, os.RemoveAll(member.WitnessDirectory))
+	}
+	d.StartNodes(d.Members[:2]...)
+	d.waitForLog(d.Members[0], "member started", 2)
+	d.waitForOutput(func() string { return d.runAdminCommand(0, "top", "--duration", "3s") }, "measured 3 of 3 brokers")
 }
 
 func TestTopFailsWithoutMembers(t *testing.T) {

@@ -44,7 +44,7 @@ type pendingCall struct {
 
 // linkObserver receives the events of links other than replies.
 type linkObserver interface {
-	Parent() *Link
+	GetStatusLink() *Link
 	collectEvidence() wire.Evidence
 	findLowestBaseline() time.Duration
 	handleWelcome(l *Link, welcome *wire.Welcome)
@@ -372,9 +372,9 @@ func (l *Link) finishCall(messageType wire.Type, id uint64, body []byte, cause e
 	return nil
 }
 
-// sendReport answers the query with id. If l has closed, the present parent gets a usage report, since the whole tree runs that query.
+// sendReport answers the query with id. If l has closed, the present parent, or else the server without a root, gets a usage report, since the whole tree runs that query.
 func (l *Link) sendReport(id uint64, report wire.Message) {
-	target, parent := l, l.observer.Parent()
+	target, parent := l, l.observer.GetStatusLink()
 	if usageReport, isUsage := report.(*wire.UsageReport); isUsage && l.isClosed && parent.GetRevision() >= wire.RevisionCapacity {
 		// That parent counts only the final reports of the children that it has queried.
 		target, usageReport.IsFinal = parent, false
