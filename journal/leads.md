@@ -137,15 +137,12 @@ Models listed these while they tested the release's fixes. They come from readin
 
 - Garbled last frames on a majority still look like a power loss, unless [one bit or the padding](recovery-evidence.md) is wrong.
 - A received checkpoint that does not fit beside the state is installed without the comparison of timelines. `force-recover` misses a conflict whose index is compacted.
-- A spare with a corrupt checkpoint deletes its files beside a recovered majority that lacks its commit. An empty member can create its store in a bare mount point.
+- A spare with a corrupt checkpoint deletes its files beside a recovered majority that lacks its commit.
 - Members of 0.9.0 ignore a halt, so during an upgrade `force-recover` may refuse because they have a leader.
-- After a bootstrap, a leaf with the new file below a relay with the old one never probes the new members. A scheduler that reaches a mistakenly bootstrapped sole voter uses it.
 - Commits between a divergence and the next comparison of digests are acknowledged.
-- A Go call that starts before a canceled `Fence` of the same rank has returned gets a new ticket, and could join the next round.
-- `lock --session FILE` beside another `ROOTCAST_SESSION` leaves its program an old token. A session's save that times out on its lock leaves the old token.
+- A mistakenly bootstrapped sole voter that the live voters cannot reach still [executes a scheduler's commands](bugs/job-end-reaches-stray-sole-voter.md).
+- If the grant of a lock's name becomes read-only while its lease has a key elsewhere, `lock` kills its program only when the key expires, so that may briefly overlap the next holder.
 - A prefix's next user may briefly see the previous user's waits on a lagging broker.
-- An interrupt during the last deletion of PyTorch's `queue_pop` drops its element. `revoke_lease(id)` ends a waiter only at its next renewal.
-- A `--brokers-file` with only CR as its line ending loses every host after a comment.
 
 **Availability**
 
@@ -153,21 +150,21 @@ Models listed these while they tested the release's fixes. They come from readin
 - Appends to inline values of 2 KiB look undercharged: on shared cores, restarts took up to 15 s, and a lease of 5 s ended (seen). A flood of copies of 1 KiB keys took 10 s to replay under 1 GiB (seen).
 - A lease of 5 s ended once beside commits of 99,000 prefix deletions, and once in a mixed load with kills under 1 GiB (seen).
 - One commit with 32 MiB of [conditions on absent keys](bugs/absent-key-conditions-undercounted.md) can hold the members for about 2 s. Under 1 GiB and load, a restarted member was still unreachable after 5 to 10 s (seen twice).
+- Log time continues while a member's commits [wait for memory](../docs/memory.md#near-the-limit), so a lease can expire then.
+- `revoke_lease(id)` ends a lock's waiter only at its next renewal. In C, `close` from a signal handler during the lock's own commit waits its whole timeout, and leaves that key.
 - Refused costly commits have no queue, and all users with full access share one backlog.
 - A voter whose link is slower than the log falls behind again after its checkpoint. A shortage of memory still aborts a backup.
-- A leaf returned to a relay whose port drops only full-size packets, and stalled for 22 s (seen once).
 - `recovery-deletes-last-copy-of-commit` once took 17 s under load, as if refused, and not again in 166 runs. `force-recover` at once after two lost disks was refused, because the old leader had not stepped down (seen once).
 - Three members that ran on stale copies, and then got their directories back, still demanded `force-recover` (seen once).
 - A listing whose pin was made through another parent retried until its deadline around the leader's death. Beside costly small commits, most commits of 16 MiB timed out after 15 s (both seen).
 - A relay left a starved follower of five members after over 6 s in 6 of 21 trials, against 1 of 21 before [the changes to its choice](striped-fetches.md) (seen, on a noisy host).
-- A slow but live stripe between members is never dropped, and delays its whole link. With each connection capped, 8,291 calls failed in a run's first second (seen once).
 - An allgather was aborted after members were killed during an upgrade, and a held snapshot expired in a run with five kills of members (each seen once).
 - One commit of 99,000 deep prefix deletions holds the members for a second. A mix of long prefixes and range deletions under 1 GiB gave restarts of 11 s (seen once, before directory records were counted).
 - With three members of 1 GiB on two cores under costly commits, whole processes stalled for 2 s, and a leader stepped down (seen).
 
 **Speed**
 
-- A leader whose links are full hands over because "another member answers sooner": 6 times in 3.5 minutes at the target, and within fences. One handover chose a follower with 17 to 44% of steal time (seen).
+- One handover chose a follower with 17 to 44% of steal time (seen). The [rule against repeated handovers](slow-leader.md) is not measured at full size.
 - With three members, a fence of 1M ranks makes only 300,000 ranks a second, at 183 MB/s and with 35% of the leader idle. The leader stops serving a start's reads after a second (seen).
 - At full size, a handover stalled a fence for 3 s, one follower served 1.7M keys a second and another 0.2M, and 2,022 calls failed on three quiet machines at 75% of the target ([seen](where-the-time-goes.md#what-stands-in-the-way)).
 - A shortage of 20% falls on a few relays. A window that adopts a stall as its base latency may keep it while the store has a backlog.
@@ -184,8 +181,100 @@ Models listed these while they tested the release's fixes. They come from readin
 
 **Other**
 
-- The replacement of the cluster file drops its POSIX ACL.
-- Code that served only nodes of 0.8.0 remains: the branches below `RevisionCapacity` for brokers, `SupportsForcedUpgrade`, and the outputs that name that release.
+- Code that served only nodes of 0.8.0 remains: a few branches below `RevisionCapacity` in internal/broker.
+
+## Verdicts on leads of release 0.9.0
+
+*Run* means that a model ran the corrected commands of the page.
+
+### The manual, as a new user follows it
+
+| Error | Verdict |
+|---|---|
+| `push` copies a symbolic link | [Fixed](bugs/push-copies-link-and-hides-failures.md): `TestPushFollowsLinksAndReportsFailures` |
+| `push` exits with 0 after failures | Fixed, with the same test |
+| A broker without systemd lacks its directory | Fixed in operations.md; run |
+| `ROOTCAST_NAME` does not affect `push` | Fixed in operations.md, which names ssh's `Host` entry; not run |
+| The trial restore has no steps | Fixed in backup.md; run |
+| A restore also undoes `job end` | Fixed in backup.md |
+| `force-recover` is refused if it runs at once | [Fixed](bugs/force-recover-refuses-after-start.md): `TestForceRecoverWaitsForMemberThatHasJustStarted` |
+| The asyncio standby ends after 60 s, and writes without the lock's condition | Fixed in python.md; run, with a takeover after 65 s |
+| The heartbeat examples miss an earlier death | Fixed in python.md and command-line.md; both run |
+| Python's results, operations and conditions are not listed | Fixed in python.md; each result was checked |
+| Debian's `pip` needs a virtual environment | Fixed in python.md; the installation was not run |
+| `member remove` leaves the member in the file silently | Fixed: the command says so |
+| The help of `lock` and `watch` names a timeout of 10 s | Fixed: `TestHelpOfUnlimitedWaitsNamesNoTimeout` |
+
+| Behavior | Verdict |
+|---|---|
+| A waiting `member add` outlives a restore | Fixed: `TestWaitingMemberChangeEndsWithItsStore` |
+| `top` measures no broker while the members recover | [Fixed](bugs/top-misses-brokers-without-parent.md): `TestTopMeasuresBrokersWhileMembersRecover` |
+| A job starts within another user's job | [Fixed](bugs/job-starts-within-another-job.md) |
+| `init` silently gives a member in a rack no broker, and `duplicate node name` has no advice | Fixed: both messages and operations.md name the remedy. `TestInitTakesRacksAndTopologyPrintsThem` |
+| `status --brokers` tells a user of "a request of type 29" | Fixed: `TestRunbookUnderLoad` |
+| The example worker leaves a job's children running | [Fixed](bugs/example-worker-leaves-children.md): `TestExamplesSchedulerEndsChildrenOfKilledWorker` |
+
+### Contradictions between pages
+
+| Subject | Verdict |
+|---|---|
+| 1. A failed write was not applied, but fences, interrupts and lost Redis connections | consistency.md now names all three |
+| 2. The oldest release that can join | None any more: formats.md and upgrade.md both say 0.9.0 |
+| 3. An upgrade is only a delay | Allgathers now survive restarts. upgrade.md names what does not: Redis connections and cursors, and pins. **Open:** no pin is handed to a restarted member |
+| 4. Who sees `ErrSnapshotExpired` | consistency.md now names allgathers and versions before a grant |
+| 5. A loss changes the store ID | It does within the fault model, as consistency.md now says in both places. Without evidence, no program can tell a rollback from a power loss |
+| 6. A barrier's name is reusable | consistency.md now names Redis's `ID`, without which a resend cannot be recognized |
+| 7. A lock's retryable timeout stops the lease's renewal | [Fixed in the clients](abandoned-contenders.md) |
+| 8. An outage does not count against a TTL | [Fixed](bugs/stalled-disks-expire-leases.md) for a stall of the log. **Open** for a wait for memory, which client.md now names |
+| 9. Addresses in certificates | None: handshakes ignore the address, and a restore reads it as a record of the machine. configuration.md says both |
+| 10. No version recurs | That needs a correct clock, as consistency.md now says too |
+| 11. The memory for 200M keys | None: 64 GiB is the least, and the rule's 86 GiB, rounded to 96, leaves room to grow. memory.md and scale.md say so |
+| 12. Valkey's p99 | README.md's 27 ms is without rewrites of the log, and the default gives 39 ms |
+
+### Assumptions about outside software
+
+| Mismatch | Verdict |
+|---|---|
+| 1. Strict overcommit and reserved huge pages | Fixed: `TestMachineLimitFollowsHugePagesAndStrictOvercommit` |
+| 2. A buffered write rewrites acknowledged frames on XFS | Fixed: `TestNoFramePassesThroughPageCache`. The fault model covers a file system without direct I/O |
+| 3. A cgroup namespace hides an ancestor's limit | The limit cannot be read. memory.md says to set `--memory-limit` |
+| 4. A holder's clock stops in a suspension | [Fixed](bugs/suspended-machine-keeps-expired-lease.md) |
+| 5. The topologies of current Slurm | Fixed: `TestReadSlurmTopology`, `TestNestedIncludeIsRelativeToTheFirstFile` |
+| 6. `/bin/kill` | Fixed: the package depends on procps |
+| 7. Two alerts fire one event early | Fixed in deploy/alerts.yml |
+| 8. PyTorch's `barrier` misses a count that `add` completes | Fixed: `test_add_completes_barrier` |
+| 9. `import` accepts misspelled fields | [Fixed](bugs/import-accepts-misspelled-fields.md) |
+| 10. renameio syncs no directory, and keeps no owner | Fixed: the roster's directory is synced, and `TestRenewedCredentialsKeepTheirOwner` |
+| 11. Slurm can kill a requeued job's epilog | Open |
+| 12. A session file on SMB | All I/O now uses the locked descriptor. Not tried on SMB |
+
+### The operator's tools
+
+| Lead | Verdict |
+|---|---|
+| `addDenials` has no write probe; a backup never learns the roster; a waiting `member add` undoes a removal | Read: each was fixed earlier |
+| `restore --stopped` denies before the backup is verified | [Fixed](bugs/corrupt-backup-denies-stopped-members.md) |
+| A sole voter's successor reboots before the edit of the file | [Fixed](bugs/force-recover-counts-unstarted-successor.md), by the same rule; not run |
+| A restore compares only votes | [Fixed](bugs/restore-accepts-differing-spares.md) |
+| A member's stall timeout runs during a slower one's verification | Read: it is now a minute, as is the command's wait for that slower member. Not tried |
+| An old member is removed although its successor has died | Read: the write probe requires a majority after the change. The result equals a death just after it |
+| `export` omits a key that has the form of an allgather's; a member that missed a forced recovery and all replacements | Not tried |
+
+### The clients
+
+| Lead | Verdict |
+|---|---|
+| A Go call starts before a canceled `Fence` has returned | [Fixed](bugs/go-fence-repeat-skips-round.md) |
+| `lock --session` leaves an old token, and so does a save that gets no lock | Fixed: [the first](bugs/lock-leaves-program-old-session.md), [the second](bugs/locked-session-file-keeps-old-token.md) |
+| An interrupted `queue_pop` drops its element | [Fixed](bugs/torch-interrupted-pop-drops-element.md) |
+| A waiting `lock` ignores signals | [Fixed](bugs/terminated-lock-waiter-blocks-lock.md) |
+| In C, `lock` after `close_client` reports an unconfirmed lease | None: it reports the closed client (`test_closed_client_ends_waits`) |
+| A contender stays under `lease run`, or after asyncio's `__aexit__` | [Fixed](abandoned-contenders.md) |
+| Fortran's `wrap_text`; a plain read of `preferred_index`; `CLOCK_MONOTONIC` | Read: each was fixed earlier |
+| PyTorch's `multi_set` raises `ValueError`; `add` with blanks | Open. The first is confirmed by reading |
+| An unpolled `Pipeline` holds input memory | Not tried. It should no longer delay a Go client's renewals |
+| Outcomes that are keyed by thread; `readGatheredValues`; a pin of 14 s | Not examined |
+| A cap on the timeout of a renewal's attempt | Rejected: it would stop renewals on a link that is slower than the cap |
 
 ## The regression scripts of 0.4.0, on 0.9.0
 
