@@ -53,7 +53,7 @@ func (s *Supervisor) checkForce(status kv.Status, selection rejoin.Selection) er
 	case s.TickCount-s.leaderTick < minLeaderlessTicks:
 		return errors.New(admin.EarlyForceRefusal)
 	case len(status.AwaitedMembers) == 0:
-		return errors.New("it awaits no member, so an election or an automatic recovery may still succeed")
+		return errors.New("it awaits no member, so an election or an automatic recovery may still succeed; try again in a few seconds")
 	}
 	// The status includes the members that answer no poll: learners, and voters that are out of service.
 	for _, member := range status.Members {
