@@ -144,6 +144,7 @@ linters:
           deny: *module
           allow:
             - holloway.example/rootcast/internal/member/
+            - holloway.example/rootcast/internal/platform/budget
             - holloway.example/rootcast/internal/platform/histogram
             - holloway.example/rootcast/internal/platform/flow
             - holloway.example/rootcast/internal/model/admin$

@@ -6,6 +6,7 @@ import (
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/budget"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/flow"
 	"holloway.example/rootcast/internal/state/statemachine"
@@ -106,7 +107,7 @@ func (s *Stager) addCommit(proposed Batch) error {
 	size := len(proposed.Data)
 	body, tag := statemachine.FindFirstCommit(proposed.Data)
 	user, key := wire.ScanCommit(body)
-	if s.userBytes[user]+size > maxStagedBytes-s.ByteCount {
+	if !budget.IsWithinShare(s.userBytes[user]+size, s.ByteCount, maxStagedBytes) {
 		return kv.Errorf(kv.CodeOverloaded, "large commits that wait for the log take %d of %d bytes, %d of them from this user",
 			s.ByteCount, maxStagedBytes, s.userBytes[user])
 	}
