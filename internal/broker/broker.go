@@ -156,7 +156,6 @@ func (b *Broker) adoptParent(welcome *wire.Welcome, details upstream.HeadDetails
 	} else if b.config.FilterAnnouncements && !keepsEntries {
 		b.hasUncoveredEntries = true
 	}
-	// A relay of release 0.8.0 omits the generation.
 	b.server.Head.Succession.Generation = max(b.server.Head.Succession.Generation, welcome.Succession.Generation)
 	if welcome.Store == previousStore && !b.config.FilterGrants && policy.Version == b.server.Head.Policy.Version {
 		b.server.SetPolicy(policy) // As a leaf, the broker had only some of these grants.

@@ -60,7 +60,7 @@ func (f *forwarder) Watch(message *wire.Watch, done func(*wire.WatchReply, error
 func (f *forwarder) PollChanges(message *wire.Watch, done func(*wire.WatchReply, error)) (withdraw func()) {
 	link := f.upstream.Parent()
 	upstream.Call(link, message, done)
-	if link.GetRevision() < wire.RevisionCapacity {
+	if link == nil {
 		return func() {}
 	}
 	callID := link.GetLastCallID()

@@ -349,7 +349,7 @@ func (l *Link) finishCall(messageType wire.Type, id uint64, body []byte, cause e
 	if pending.isWideRead {
 		l.wideReadCount--
 	}
-	if pending.isWideRead && cause == nil && l.revision >= wire.RevisionCapacity {
+	if pending.isWideRead && cause == nil {
 		l.send(id, &wire.Receipt{})
 	}
 	if pending.handle == nil {

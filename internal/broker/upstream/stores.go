@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,10 +20,7 @@ func (u *Upstream) checkStore(l *Link, offered wire.Succession) error {
 		offered.Generation = max(offered.Generation, u.head.Succession.Generation)
 	}
 	minGeneration := u.getMinGeneration()
-	switch {
-	case offered.Generation < minGeneration && l.GetRevision() < wire.RevisionCapacity:
-		return errors.New("it runs release 0.8.0, which reports no generation; upgrade it")
-	case offered.Generation < minGeneration:
+	if offered.Generation < minGeneration {
 		return fmt.Errorf("its store has generation %d, and was replaced by one of generation %d; "+
 			"if it is the store in use, give this broker the members' cluster file, delete its file NAME.roster.json, and restart it", offered.Generation, minGeneration)
 	}

@@ -18,7 +18,7 @@ func (u *Upstream) SubscribeUsers(users []uint32) {
 
 // sendGrantUsers does nothing before the Welcome, and on a nil link.
 func (l *Link) sendGrantUsers() {
-	if l.GetRevision() >= wire.RevisionCapacity && l.namesUsers {
+	if l != nil && l.isWelcomed && l.namesUsers {
 		l.send(grantUsersID, &wire.GrantUsers{Users: l.grantUsers})
 	}
 }
