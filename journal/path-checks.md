@@ -24,13 +24,14 @@ The rules for silence, quorum age and latency stay: they need no failed request,
 
 - **One passed check of an alternative is enough.** In `TestOverloadedStoreCommitsAtItsCapacity`, every path worked for a moment at each handover. Most leaves then moved to one member, and commits fell from about 900 a second to 469 to 535, in 4 of 4 seeds.
   The alternative must now pass every check of a grace period. All four seeds then made at least 837 a second in each period, and the build without checks 663.
+- **Any parent that passes will do.** On an overloaded leader's link, the followers failed ReadIndex and the leader did not. All eight relays moved to it, and commits fell to 628 a second. Hence its shorter timeout.
 - **Only a parent that failed checks needs one before a return.** The relay left the delayed follower for its lag, returned, and stalled a read for 3 s. Every former parent is now checked.
 - **Closing the standby link after a return's check.** The new parent then lost its rounds for a second, and 3 of 6 leaves left it as slow.
 
 ## Costs and limits
 
 - A healthy broker sends no check. Each reply costs two more comparisons.
-- When the leader's link is overloaded, followers fail ReadIndex after 0.8 s and the leader does not. In two of those four seeds, two or three of eight relays moved to the leader, with no loss of commits.
+- The leader, and a member for a broker below a relay, must pass within 0.5 s. A broker whose usual parents all fail therefore stays while commits take longer than that.
 - A port that drops large packets only towards the child passes the check. The child leaves after 625 ms of silence at each large reply, and returns later.
 - A leaf does not check whether its relay's own uplink carries large packets.
 - An arrival that is lost without an error starts checks only at its timeout, after 4 s.

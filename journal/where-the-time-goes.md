@@ -89,7 +89,7 @@ What the idle machines waited for, as the mean milliseconds of the requests that
    **Not explained:** this cluster's leader made 150,000 commits a second for 12 s with 2M keys, but 133,000 for five minutes with 50M and a backlog.
 2. **The target saturates the clients' machines, and the reads then collapse.** They fell to 22% of the offered rate within a minute, and stayed there while the members were a third idle.
    A machine's leaves took 2.9 cores and its generator 2.2, while its relay got 0.4, less than at half the load. Leaves changed parents 657,000 times in ten minutes that were mostly this run, and each change is a TLS handshake.
-   Which of the moves and the retries keeps the collapse going was not measured, nor whether 0.9.0 collapses as far. A real relay does not share 8 vCPUs with 109 nodes, but **a completed rate that falls under overload is a bug, and is open.**
+   [saturated-relays.md](saturated-relays.md) has two causes that reproduce on one machine. Whether 0.9.0 collapses as far was not measured. A real relay does not share 8 vCPUs with 109 nodes, but **a completed rate that falls under overload is a bug, and is open.**
 3. **At 75%, the failures follow steal time, but not only.** Twelve machines with over 40% in some 10 s had 93% of them, mostly reads that the generator started late. Three of the 57 with under 20% had 2,022.
    Leaves also move to other machines' relays, which may carry a slow machine's delay to them. That was not traced.
 4. **Each build's slowest fence had a handover for latency.** In the new build's, the successor then made only 10,000 versions a second for 3 s before the release. There were 24 handovers in 17 minutes, although the members mostly had under 5% steal time.
