@@ -12,7 +12,7 @@ A leaf then dials another relay, which happens to run, and sends it all open fet
 
 | Build | Moves in a period | Lowest reads a second |
 |---|---|---|
-| Before | 16 to 80 | 2,750 |
+| Before | 7 to 80 | 2,750 |
 | With [path checks](path-checks.md) alone | 37 to 96 | 1,348 |
 | Brokers never move (an experiment) | 0 | 5,860 |
 | **Each recurring silence doubles the limit, up to 2.5 s** | 0 to 11 | 5,376 |
@@ -36,7 +36,7 @@ Other work ran on those cores at a lower priority. Figures are completed reads a
 - **Wrong guess: the moves keep it going.** Here most go to the members, and relieve the relays. Without any move, reads collapsed even without the generator's limit.
   So the silence limit may cost something in the first row. The runs vary too much to tell.
 - **Wrong guess: reads start just before their deadlines.** They do, but dropping those changed nothing.
-- Without the limit, about half of a relay's time went to handshakes. Standby links that stall in a check are therefore dialed less often each time.
+- Without the limit, about half of a relay's time went to handshakes. Dialing a stalled standby link less often each time changed that little.
 - At 110,000 reads a second, three runs of each build completed the offered rate, with 5,000 to 12,000 failed calls. One earlier run of the old build collapsed, and so did one of the new at 100,000.
 
 Left to try: a higher CPU weight for relays, and a limit in the generator for each broker in place of one for all.

@@ -375,7 +375,7 @@ func (l *Link) finishCall(messageType wire.Type, id uint64, body []byte, cause e
 // sendReport answers the query with id. If l has closed, the present parent, or else the server without a root, gets a usage report, since the whole tree runs that query.
 func (l *Link) sendReport(id uint64, report wire.Message) {
 	target, parent := l, l.observer.GetStatusLink()
-	if usageReport, isUsage := report.(*wire.UsageReport); isUsage && l.isClosed && parent.GetRevision() >= wire.RevisionCapacity {
+	if usageReport, isUsage := report.(*wire.UsageReport); isUsage && l.isClosed && parent != nil {
 		// That parent counts only the final reports of the children that it has queried.
 		target, usageReport.IsFinal = parent, false
 	}
