@@ -100,6 +100,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Slow links](slow-links.md)
 - [Probes of a path between members](path-probes.md)
 - [Checks of a broker's path to the majority](path-checks.md)
+- [Reads below saturated relays](saturated-relays.md)
 - [One rule for the users' shares](shares.md)
 - [A change of leader at peak](leader-change.md)
 - [Flow control with real processes on one machine](heavy-users.md)

@@ -229,7 +229,7 @@ Models listed these while they tested the release's fixes. They come from readin
 | 9. Addresses in certificates | None: handshakes ignore the address, and a restore reads it as a record of the machine. configuration.md says both |
 | 10. No version recurs | That needs a correct clock, as consistency.md now says too |
 | 11. The memory for 200M keys | None: 64 GiB is the least, and the rule's 86 GiB, rounded to 96, leaves room to grow. memory.md and scale.md say so |
-| 12. Valkey's p99 | README.md's 27 ms is without rewrites of the log, and the default gives 39 ms |
+| 12. Valkey's p99 | Fixed: README.md gives 39 ms for the default, and 27 ms without rewrites of the log |
 
 ### Assumptions about outside software
 
