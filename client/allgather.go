@@ -9,16 +9,19 @@ import "context"
 // next call for name and rank resumes the round, and should pass the same value. The store retains the values of a completed round
 // until every rank has them. ErrSnapshotExpired means that the round completed, and that its values were deleted or did not fit.
 func (s *Session) Allgather(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error) {
-	return s.core.Allgather(ctx, name, rank, size, value, s.client.runFence)
+	allgather := s.core.NewAllgather(name, rank, size, value)
+	defer allgather.Finish()
+	return allgather.Run(ctx, s.client.runFence)
 }
 
 // Allgather starts session.Allgather, and passes its result to done. value must not change until then.
 // The call takes a goroutine, since each caller reads the values of all.
 func (p *Pipeline) Allgather(ctx context.Context, session *Session, name string, rank, size int, value []byte, done func([][]byte, error)) {
-	call := p.newCall(ctx)
+	call, allgather := p.newCall(ctx), session.core.NewAllgather(name, rank, size, value)
 	p.runInBackground(func() func() {
-		values, err := session.Allgather(call.ctx, name, rank, size, value)
+		values, err := allgather.Run(call.ctx, session.client.runFence)
 		return func() {
+			allgather.Finish()
 			p.releaseCall(call)
 			done(values, err)
 		}

@@ -27,12 +27,13 @@ type (
 // The arrival counts only while the call waits. If ctx ends after it was sent, the
 // error is a *BarrierError and the round stays unresolved: if the round ended while the
 // arrival counted, the session's next call for name and rank gets that outcome. Any other
-// call joins the current round.
+// call joins the current round. Calls of one session, name and rank that overlap get the same round.
 func (s *Session) Barrier(ctx context.Context, name string, rank, size int) (Token, error) {
 	barrier, err := s.core.NewBarrier(name, rank, size)
 	if err != nil {
 		return Token{}, err
 	}
+	defer barrier.Finish()
 	return s.client.waitAtBarrier(ctx, barrier)
 }
 
@@ -65,6 +66,7 @@ func (s *Session) PrepareBarrier(ctx context.Context, name string, rank, size in
 	if err != nil {
 		return err
 	}
+	defer barrier.Finish()
 	return barrier.FindRound(ctx)
 }
 

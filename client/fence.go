@@ -19,6 +19,7 @@ var ErrWritesApplied = kv.ErrWritesApplied
 // round may be unresolved, as after a Barrier. Another Fence would write again, so Barrier is the call that resumes it.
 func (s *Session) Fence(ctx context.Context, name string, rank, size int, operations ...Operation) (Token, error) {
 	fence, err := s.core.NewFence(name, rank, size, operations)
+	defer fence.Barrier.Finish()
 	if err != nil {
 		return Token{}, err
 	}

@@ -89,6 +89,7 @@ func (p *Pipeline) finishWaitInBackground(call *pipelinedCall, wait func() (Toke
 
 func (p *Pipeline) completeBarrier(call *pipelinedCall, token Token, err error) {
 	done := call.barrier.done
+	call.barrier.Finish()
 	p.releaseCall(call)
 	done(token, err)
 }

@@ -15,30 +15,48 @@ import (
 // FenceRunner runs all steps of a Fence.
 type FenceRunner func(context.Context, *Fence) (kv.Token, error)
 
-// Allgather implements client.Session.Allgather. kv/gather.go describes the protocol.
-func (s *Session) Allgather(ctx context.Context, name string, rank, size int, value []byte, runFence FenceRunner) (values [][]byte, err error) {
-	if err := kv.ValidateAllgather(name, rank, size); err != nil {
-		return nil, err
+// Allgather is a call of client.Session.Allgather. kv/gather.go describes the protocol.
+type Allgather struct {
+	barrier *Barrier
+	name    string
+	value   []byte
+	// startErr is the result of a call that did not start.
+	startErr error
+}
+
+// NewAllgather starts a call. Run and Finish must follow.
+func (s *Session) NewAllgather(name string, rank, size int, value []byte) *Allgather {
+	a := &Allgather{barrier: s.newBarrier(kv.FormatGatherBarrier(name), rank, size), name: name, value: value}
+	if a.startErr = kv.ValidateAllgather(name, rank, size); a.startErr == nil {
+		a.startErr = a.barrier.referenceRecord()
 	}
-	for values == nil && err == nil {
-		values, err = s.runGatherRound(ctx, kv.FormatGatherBarrier(name), rank, size, value, runFence)
+	return a
+}
+
+// Run returns the call's result.
+func (a *Allgather) Run(ctx context.Context, runFence FenceRunner) (values [][]byte, err error) {
+	for err = a.startErr; values == nil && err == nil; {
+		values, err = a.runRound(ctx, runFence)
 	}
 	if aborted, isAborted := errors.AsType[*BarrierError](err); isAborted {
-		aborted.Name = name
+		aborted.Name = a.name
 	}
 	return values, err
 }
 
-// runGatherRound returns no values and no error if the store lost a value of the round. Every rank then sees that.
-func (s *Session) runGatherRound(ctx context.Context, name string, rank, size int, value []byte, runFence FenceRunner) ([][]byte, error) {
-	barrier, err := s.NewBarrier(name, rank, size)
+// Finish is Barrier.Finish.
+func (a *Allgather) Finish() { a.barrier.Finish() }
+
+// runRound returns no values and no error if the store lost a value of the round. Every rank then sees that.
+func (a *Allgather) runRound(ctx context.Context, runFence FenceRunner) ([][]byte, error) {
+	barrier, value := a.barrier, a.value
+	s, name, rank, size := barrier.session, barrier.key.name, barrier.key.rank, int(barrier.arrival.Size)
 	// The session's State had this round, so a process that restores it may need the values again.
 	mayBeSaved := barrier.resumption.Kind != 0
-	if err == nil && mayBeSaved {
-		err = barrier.FindRound(ctx)
-	}
-	if err != nil {
-		return nil, err
+	if mayBeSaved {
+		if err := barrier.FindRound(ctx); err != nil {
+			return nil, err
+		}
 	}
 	var operations []kv.Operation
 	if barrier.lookupReply.Outcome == 0 {
@@ -69,10 +87,12 @@ func (s *Session) runGatherRound(ctx context.Context, name string, rank, size in
 		s.sendGatherReceipt(ctx, name, rank, token)
 	case kv.IsRetryable(err):
 		// The rank has counted, so the next call must read this round's values instead of joining the next round.
-		barrier.resumeRound(barrier.round)
+		barrier.isResolved = false
 	case values == nil && err == nil:
 		// The repetition keeps the ticket, so that a process that restores the state from before this round finds it too.
-		barrier.resumeRound(joinedRound{position: token.Version, ticket: barrier.round.ticket, isSince: true})
+		a.barrier = s.newBarrier(name, rank, size)
+		a.barrier.record = barrier.record
+		a.barrier.setResumption(barrier.replaceRound(barrier.round, joinedRound{wire.ResumeSince, token.Version, barrier.round.ticket}))
 	}
 	return values, err
 }

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// maxUnresolvedRounds bounds a session's table of rounds. Evicting one could count a retry in the wrong round.
-	maxUnresolvedRounds = 1 << 18
 	// maxArrivalTimeout bounds the timeout of one Arrive. A longer wait arrives again.
 	maxArrivalTimeout = 30 * 24 * time.Hour
 	// maxTicket keeps a ticket within the bits of a wire.Caller, and exact in any JSON parser.
@@ -28,18 +26,6 @@ const (
 
 	evictedRoundReason = "has no record of the round any more"
 )
-
-type barrierKey struct {
-	name string
-	rank int
-}
-
-// joinedRound holds the Round and Ticket of a call's wire.Arrive.
-type joinedRound struct {
-	position, ticket uint64
-	// isSince makes position the version of a wire.ResumeSince.
-	isSince bool
-}
 
 // BarrierRound is the round that a rank joined and whose outcome it has not learned.
 type BarrierRound struct {
@@ -96,55 +82,6 @@ func (e *BarrierError) Unwrap() []error {
 	return []error{kv.ErrBarrierAborted, e.contextErr}
 }
 
-// recordRound records round unless key has an unresolved round other than replaced, and returns the one that applies.
-func (s *Session) recordRound(key barrierKey, replaced, round joinedRound) (joinedRound, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	kept, isUnresolved := s.rounds[key]
-	if isUnresolved && kept != replaced {
-		if kept.isSince {
-			return round, nil // kept has no position to share.
-		}
-		return kept, nil
-	}
-	if err := kv.CheckLimit("count of the session's unresolved barrier rounds", len(s.rounds)+1, maxUnresolvedRounds); err != nil && !isUnresolved {
-		return joinedRound{}, err
-	}
-	if s.rounds == nil {
-		s.rounds = map[barrierKey]joinedRound{}
-	}
-	s.rounds[key] = round
-	return round, nil
-}
-
-func (s *Session) deleteRound(key barrierKey, round joinedRound) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.rounds[key].ticket == round.ticket {
-		s.dropRound(key)
-	}
-}
-
-// replaceRound replaces the record of key with round, or deletes it if round is zero. It does nothing unless the record is replaced.
-func (s *Session) replaceRound(key barrierKey, replaced, round joinedRound) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	switch kept, isUnresolved := s.rounds[key]; {
-	case !isUnresolved || kept != replaced:
-	case round != joinedRound{}:
-		s.rounds[key] = round
-	default:
-		s.dropRound(key)
-	}
-}
-
-// dropRound deletes the record of key. The caller holds mutex.
-func (s *Session) dropRound(key barrierKey) {
-	if delete(s.rounds, key); len(s.rounds) == 0 {
-		s.rounds = nil
-	}
-}
-
 // BarrierPhase names the next request of a Barrier.
 type BarrierPhase uint8
 
@@ -167,6 +104,10 @@ type Barrier struct {
 	// resumption identifies an earlier call whose round this call continues. It is zero if there is none.
 	resumption wire.Resumption
 	round      joinedRound
+	// record is nil for a proxied call, and for one that did not start.
+	record *roundRecord
+	// isResolved is set if the call's result is the round's outcome.
+	isResolved bool
 	// history is set for a proxied call, whose round the session does not record.
 	history                *BarrierHistory
 	isProvisional, wasSent bool
@@ -180,37 +121,39 @@ type Barrier struct {
 
 func (s *Session) newBarrier(name string, rank, size int) *Barrier {
 	return &Barrier{
-		session: s, key: barrierKey{name, rank}, round: joinedRound{ticket: s.Client.DrawBelow(maxTicket) + 1},
+		session: s, key: barrierKey{name, rank}, round: joinedRound{kind: wire.ResumeRound, ticket: s.Client.DrawBelow(maxTicket) + 1},
 		arrival: wire.Arrive{Name: name, Size: uint32(size), Ranks: []uint32{uint32(rank)}},
 	}
 }
 
 // NewBarrier returns a call of client.Session.Barrier. It resumes the session's unresolved round for name and rank, if there is one.
+// Finish must follow, and is optional after an error.
 func (s *Session) NewBarrier(name string, rank, size int) (*Barrier, error) {
 	b := s.newBarrier(name, rank, size)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if round, isUnresolved := s.rounds[b.key]; isUnresolved {
-		b.setResumption(round)
+	if err := kv.ValidateBarrier(name, rank, size); err != nil {
+		return b, err
 	}
-	return b, kv.ValidateBarrier(name, rank, size)
+	return b, b.referenceRecord()
 }
 
 func (b *Barrier) setResumption(round joinedRound) {
-	b.resumption = wire.Resumption{Kind: wire.ResumeRound, Round: round.position, Rank: uint32(b.key.rank), Ticket: round.ticket}
-	if round.isSince {
-		b.resumption.Kind = wire.ResumeSince
+	if round.kind != 0 {
+		b.resumption = wire.Resumption{Kind: round.kind, Round: round.position, Rank: uint32(b.key.rank), Ticket: round.ticket}
 	}
 }
 
-// resumeRound makes the lookup ask whether round's call counted, and the session's next call too.
-func (b *Barrier) resumeRound(round joinedRound) {
-	_, _ = b.session.recordRound(b.key, b.getResumedRound(), round) // joinRound reports a full table.
-	b.setResumption(round)
+func (b *Barrier) getResumedRound() joinedRound {
+	return joinedRound{b.resumption.Kind, b.resumption.Round, b.resumption.Ticket}
 }
 
-func (b *Barrier) getResumedRound() joinedRound {
-	return joinedRound{b.resumption.Round, b.resumption.Ticket, b.resumption.Kind == wire.ResumeSince}
+// recordRound records b.round as the successor of replaced. If an overlapping call has recorded another round, b continues in that one.
+func (b *Barrier) recordRound(replaced joinedRound) {
+	if kept := b.replaceRound(replaced, b.round); kept.kind == wire.ResumeRound {
+		b.round = kept
+	} else {
+		b.Phase = PhaseLookup
+		b.setResumption(kept)
+	}
 }
 
 // NewProxiedBarrier returns a call of client.Session.BarrierWithHistory.
@@ -231,7 +174,7 @@ func (s *Session) NewProxiedBarrier(name string, rank, size int, callID string, 
 
 // FindRound completes PhaseLookup, unless it is complete. If it succeeds, the call is in PhaseArrival.
 func (b *Barrier) FindRound(ctx context.Context) (err error) {
-	if b.Phase == PhaseLookup {
+	for b.Phase == PhaseLookup && err == nil {
 		err = b.runPhase(ctx)
 	}
 	return cmp.Or(err, b.Err)
@@ -308,8 +251,7 @@ func (b *Barrier) ApplyReply(connection *Connection) error {
 	if b.history != nil && (b.reply.Outcome == wire.BarrierReleased || b.reply.Outcome == wire.BarrierDeleted) {
 		b.history.recordOutcome(b.key, b.round.position)
 	}
-	b.Phase = PhaseEnded
-	b.session.deleteRound(b.key, b.round)
+	b.Phase, b.isResolved = PhaseEnded, true
 	return nil
 }
 
@@ -317,17 +259,16 @@ func (b *Barrier) ApplyReply(connection *Connection) error {
 func (b *Barrier) joinRound() {
 	reply, resumed := &b.lookupReply, b.getResumedRound()
 	b.session.raiseToken(reply.Version, true)
-	b.Phase, b.round = PhaseArrival, joinedRound{position: reply.Round, ticket: cmp.Or(resumed.ticket, b.round.ticket)}
+	b.Phase, b.round = PhaseArrival, joinedRound{wire.ResumeRound, reply.Round, cmp.Or(resumed.ticket, b.round.ticket)}
 	switch {
 	case b.isProvisional && reply.Outcome != 0:
 		b.Err = kv.Errorf(kv.CodeInvalidArgument, "rank %d counted in an earlier round of barrier %q, and this call may be a resend of that one, "+
 			"so it did not arrive: give each call a unique ID, or use each name once", b.key.rank, b.key.name)
 	case b.history != nil:
 	case reply.Outcome == wire.BarrierForgotten:
-		b.session.deleteRound(b.key, resumed)
-		b.Err = newBarrierError(b.key.name, evictedRoundReason, &reply.Missing)
+		b.Err, b.isResolved = newBarrierError(b.key.name, evictedRoundReason, &reply.Missing), true
 	default:
-		b.round, b.Err = b.session.recordRound(b.key, resumed, b.round)
+		b.recordRound(resumed)
 	}
 	if b.Err != nil {
 		b.Phase = PhaseEnded

@@ -30,7 +30,7 @@ type Fence struct {
 	isIdempotent bool
 }
 
-// NewFence returns a call of client.Session.Fence.
+// NewFence returns a call of client.Session.Fence. Barrier.Finish must follow, also after an error.
 func (s *Session) NewFence(name string, rank, size int, operations []kv.Operation) (*Fence, error) {
 	barrier, err := s.NewBarrier(name, rank, size)
 	if err != nil {
@@ -110,19 +110,24 @@ func (f *Fence) PrepareAttempt(ctx context.Context, connection *Connection) erro
 	commit.mergeGroup = f.selectGroup(connection)
 	err := commit.PrepareAttempt(ctx, connection, limitTimeout(ctx, b.session.Client.Now(), wire.MaxFenceTimeout))
 	commit.mergeGroup = 0
+	if err != nil {
+		return err
+	}
+	previous := f.getSentRound()
 	f.Request = wire.Fence{
 		Commit: commit.Request, Name: b.key.name, Rank: uint32(b.key.rank), Size: b.arrival.Size, Ticket: b.round.ticket,
 		SinceVersion: max(connection.headVersion.Load(), b.session.version.Load()),
 	}
-	if err == nil {
-		// The rank may count from now on, so a call that starts before this one has returned must resume its round.
-		_, _ = b.session.recordRound(b.key, joinedRound{}, f.getSentRound()) // joinRound reports a full table.
+	// The rank may count from now on. A wire.Fence cannot name the round that an overlapping call has joined.
+	if sent := f.getSentRound(); b.replaceRound(previous, sent) != sent {
+		f.isMergeable, commit.bodyStore = false, 0
+		return errNotMerged
 	}
-	return err
+	return nil
 }
 
 func (f *Fence) getSentRound() joinedRound {
-	return joinedRound{position: f.Request.SinceVersion, ticket: f.Request.Ticket, isSince: true}
+	return joinedRound{wire.ResumeSince, f.Request.SinceVersion, f.Request.Ticket}
 }
 
 // FinishAttempt takes the result of a round trip of Request outside RunWrites, which continues the call unless the error is final.
@@ -139,7 +144,7 @@ func (f *Fence) finishAttempt(connection *Connection, err error) error {
 	if err == nil && reply.Result == kv.CodeUnavailable {
 		connection.RecordLogIndex(reply.LogIndex, commit.attemptStartTime)
 		f.isMergeable, commit.bodyStore = false, 0
-		b.session.replaceRound(b.key, f.getSentRound(), joinedRound{})
+		b.replaceRound(f.getSentRound(), joinedRound{})
 		return errNotMerged
 	}
 	commit.Reply = wire.CommitReply{Result: reply.Result, Version: reply.Version, LogIndex: reply.LogIndex}
@@ -149,16 +154,16 @@ func (f *Fence) finishAttempt(connection *Connection, err error) error {
 		b.session.bindStore(connection.Store)
 		b.setResumption(f.getSentRound())
 	} else if err != nil || reply.Result != kv.CodeOK {
-		b.session.replaceRound(b.key, f.getSentRound(), joinedRound{})
+		b.replaceRound(f.getSentRound(), joinedRound{})
 	}
 	if err != nil || reply.Result != kv.CodeOK {
 		return err
 	}
 	b.Phase, b.round.position, b.wasSent, b.reply = PhaseArrival, reply.Round, true, reply.Arrival
 	if b.ApplyReply(connection) != nil {
-		if b.round, b.Err = b.session.recordRound(b.key, f.getSentRound(), b.round); b.Err != nil {
-			b.Phase = PhaseEnded
-		}
+		b.recordRound(f.getSentRound())
+	} else {
+		b.replaceRound(f.getSentRound(), b.round)
 	}
 	return nil
 }
@@ -168,11 +173,11 @@ func (f *Fence) finishWrites(_ CommitResult, err error) error {
 	switch b := f.Barrier; {
 	case b.resumption.Ticket != f.Request.Ticket, errors.Is(err, kv.ErrOutcomeUnknown):
 	case err != nil:
-		b.session.deleteRound(b.key, b.round)
+		b.replaceRound(f.getSentRound(), joinedRound{})
 	case b.resumption.Kind == wire.ResumeSince:
 		// The store may have evicted the outcomes that followed SinceVersion.
-		narrowed := joinedRound{position: f.commit.Reply.Version - 1, ticket: b.resumption.Ticket, isSince: true}
-		b.session.replaceRound(b.key, b.getResumedRound(), narrowed)
+		narrowed := joinedRound{wire.ResumeSince, f.commit.Reply.Version - 1, b.resumption.Ticket}
+		b.replaceRound(b.getResumedRound(), narrowed)
 		b.setResumption(narrowed)
 	}
 	f.commit.Release()

@@ -26,7 +26,7 @@ type Session struct {
 	commits       kv.CommitMeter
 
 	mutex  sync.Mutex
-	rounds map[barrierKey]joinedRound // unresolved barrier rounds; nil when there are none
+	rounds map[barrierKey]*roundRecord // nil when there are none
 }
 
 // SessionState is everything that a session knows, for resuming it in another process.
@@ -51,8 +51,11 @@ func (s *Session) State() SessionState {
 	defer s.mutex.Unlock()
 	state := SessionState{IsEstablished: s.isEstablished.Load()}
 	state.Token = s.Token()
-	for key, round := range s.rounds {
-		state.Barriers = append(state.Barriers, BarrierRound{Name: []byte(key.name), Rank: key.rank, Round: round.position, Ticket: round.ticket, IsSince: round.isSince})
+	for key, record := range s.rounds {
+		if round := record.round; round.kind != 0 {
+			state.Barriers = append(state.Barriers,
+				BarrierRound{Name: []byte(key.name), Rank: key.rank, Round: round.position, Ticket: round.ticket, IsSince: round.kind == wire.ResumeSince})
+		}
 	}
 	slices.SortFunc(state.Barriers, func(left, right BarrierRound) int {
 		return cmp.Or(slices.Compare(left.Name, right.Name), cmp.Compare(left.Rank, right.Rank))
@@ -75,8 +78,7 @@ func (s *Session) Restore(state SessionState, connection *Connection) error {
 	}
 	s.raiseToken(state.Token.Version, state.IsEstablished)
 	for _, barrier := range state.Barriers {
-		key := barrierKey{name: string(barrier.Name), rank: barrier.Rank}
-		if _, err := s.recordRound(key, joinedRound{}, joinedRound{barrier.Round, barrier.Ticket, barrier.IsSince}); err != nil {
+		if err := s.restoreRound(barrier); err != nil {
 			return err
 		}
 	}

@@ -84,12 +84,15 @@ func (s *session) commitTxn(ctx context.Context, txn kv.Txn) (clientcore.CommitR
 func (s *session) waitAtBarrier(ctx context.Context, request *checker.Request) (response checker.Response, err error) {
 	name, rank, size := request.Barrier.Name, request.Barrier.Rank, request.Barrier.Size
 	if request.IsAllgather() {
-		response.Gathered, err = s.Allgather(ctx, name, rank, size, request.Contribution, s.runFence)
+		allgather := s.NewAllgather(name, rank, size, request.Contribution)
+		defer allgather.Finish()
+		response.Gathered, err = allgather.Run(ctx, s.runFence)
 		response.Token = s.Token()
 		s.client.schedule.countEvent("allgather", err == nil)
 		return response, err
 	}
 	fence, err := s.NewFence(name, rank, size, request.Txn.Operations)
+	defer fence.Barrier.Finish()
 	if err == nil {
 		response.Token, err = s.runFence(ctx, fence)
 	}
