@@ -95,7 +95,7 @@ func (l *programLease) renewOnce(ctx context.Context) error {
 	}
 	resumed.Close()
 	if l.lock != nil {
-		// A renewal extends the lock's key only if the user had its grant at the renewal's version, which the session now has.
+		// The key may have been deleted by the renewal's version, which the session now has. Below feature level 8, a renewal also succeeds without the key's grant.
 		if err := checkLockKey(ctx, l.session, l.lock); err != nil {
 			return err
 		}

@@ -15,7 +15,8 @@ import (
 //   - Any later write removes the lifetime, so the expiry deletes no data of another user.
 //
 // A lease that also has a key under a remaining grant is not refused. Its
-// revoked keys leave it, with its current deadline as their own.
+// revoked keys leave it, with its current deadline as their own. From LevelIntegrity, a lock's key
+// does not leave it at a renewal, which is refused: the holder relies on the lease for the lock.
 //
 // These rules are evaluated on use, so a policy change visits no key. See journal/grant-lifetimes.md.
 
@@ -80,7 +81,8 @@ func (t *Table) hasRevokedLifetime(context replicated.Context, key string) bool 
 
 // authorizeLeasedKeys checks that user may still write every key that it attached to its
 // lease, or splits off the others. It takes one seek for each grant that holds such keys, however many they are.
-func (t *Table) authorizeLeasedKeys(context replicated.Context, user uint32, id kv.LeaseID) error {
+// A key for which mustStay holds is not split off, and causes a refusal.
+func (t *Table) authorizeLeasedKeys(context replicated.Context, user uint32, id kv.LeaseID, mustStay func(key string) bool) error {
 	if context.Level.LacksGrantLifetimes() || t.live[id].keyCount == 0 {
 		return nil
 	}
@@ -100,9 +102,11 @@ func (t *Table) authorizeLeasedKeys(context replicated.Context, user uint32, id 
 		case !t.isAttached(leased):
 			t.removeLeasedKey(leased)
 		case !t.hasRevokedLifetime(context, leased.key):
-		case !context.Level.RefusesPartlyRevokedLease() && t.hasWritableKey(access, id):
-			t.splitOffRevokedKeys(context, user, id)
-			return nil
+		case !context.Level.RefusesPartlyRevokedLease() && !mustStay(leased.key) && t.hasWritableKey(access, id):
+			// A refusal also splits off the other keys, so that its repetition visits none of them.
+			if hasRemainingKey := t.splitOffRevokedKeys(context, user, id, mustStay); !hasRemainingKey {
+				return nil
+			}
 		default:
 			return kv.Errorf(kv.CodePermissionDenied, "lease %d holds key %.128q, for which user %d has no read-write grant", id, leased.key, user)
 		}
@@ -125,14 +129,19 @@ func (t *Table) hasWritableKey(access kv.Access, id kv.LeaseID) bool {
 	return false
 }
 
-func (t *Table) splitOffRevokedKeys(context replicated.Context, user uint32, id kv.LeaseID) {
+func (t *Table) splitOffRevokedKeys(context replicated.Context, user uint32, id kv.LeaseID, mustStay func(key string) bool) (hasRemainingKey bool) {
 	deadline := t.computeDeadline(t.live[id].lease)
 	for _, leased := range t.listLeasedKeys(id) {
-		if t.isAttached(leased) && t.hasRevokedLifetime(context, leased.key) {
+		switch {
+		case !t.isAttached(leased) || !t.hasRevokedLifetime(context, leased.key):
+		case mustStay(leased.key):
+			hasRemainingKey = true
+		default:
 			t.DetachKey(leased.key)
 			t.attachKey(attachment{key: leased.key, deadline: deadline, writer: user})
 		}
 	}
+	return hasRemainingKey
 }
 
 // findLeasedKey returns the lease's least element of leasedKeys whose key is not below start. It may be stale.

@@ -21,8 +21,9 @@ func (t *Table) Grant(context replicated.Context, user uint32, id kv.LeaseID, tt
 }
 
 // Renew returns the lease's TTL, zero if it does not exist, or wire.DeniedTTL.
-func (t *Table) Renew(context replicated.Context, user uint32, id kv.LeaseID) time.Duration {
-	if user != 0 && (t.isForeign(id, user) || context.Policy.GetAccess(user).CheckAnyWrite() != nil || t.authorizeLeasedKeys(context, user, id) != nil) {
+func (t *Table) Renew(context replicated.Context, user uint32, id kv.LeaseID, isLockKey func(key string) bool) time.Duration {
+	mustStay := func(key string) bool { return context.Level >= replicated.LevelIntegrity && isLockKey(key) }
+	if user != 0 && (t.isForeign(id, user) || context.Policy.GetAccess(user).CheckAnyWrite() != nil || t.authorizeLeasedKeys(context, user, id, mustStay) != nil) {
 		return wire.DeniedTTL
 	}
 	return t.renewLease(id, context.LogTime)
@@ -62,7 +63,7 @@ func (t *Table) AuthorizeOperations(context replicated.Context, user uint32, ope
 		}
 	}
 	if first := &operations[0]; first.Kind == kv.OperationRevokeLease {
-		return t.authorizeLeasedKeys(context, user, first.Lease)
+		return t.authorizeLeasedKeys(context, user, first.Lease, func(string) bool { return false })
 	}
 	return nil
 }

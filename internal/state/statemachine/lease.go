@@ -27,9 +27,14 @@ func (m *Machine) applyRenewal(tag uint64, body []byte) {
 	}
 	ttls := make([]time.Duration, len(renew.Leases))
 	for index, id := range renew.Leases {
-		ttls[index] = m.leases.Renew(m.getContext(), renew.GetUser(index), id)
+		ttls[index] = m.leases.Renew(m.getContext(), renew.GetUser(index), id, m.isLockKey)
 	}
 	m.pending.Renewals = append(m.pending.Renewals, RenewalEvent{tag, wire.RenewReply{Version: m.version, TTLs: ttls}})
+}
+
+func (m *Machine) isLockKey(key string) bool {
+	item := m.keys.GetEditor().Item(key)
+	return !item.IsChunked() && kv.IsLockValue(item.Data)
 }
 
 // executeLeaseOperation commits a valid grant or revocation.
