@@ -37,10 +37,11 @@ register_job() {
 }
 
 # list_allocated_jobs [SQUEUE_FLAG...] prints the ID of each job that may have processes. A completing job lists only the nodes that still have some.
+# All components of a heterogeneous job use the prefix of the first, so a component FIRST+INDEX counts for that job too.
 # shellcheck disable=SC2120
 list_allocated_jobs() {
-  queue=$(squeue --noheader --local --all --array --format='%A %N' "$@") || return
-  printf '%s\n' "$queue" | awk 'NF > 1 { print $1 }'
+  queue=$(squeue --noheader --local --all --array --format='%A %i %N' "$@") || return
+  printf '%s\n' "$queue" | awk 'NF > 2 { print $1; if (sub(/[+].*/, "", $2)) print $2 }'
 }
 
 # contains_line TEXT LINE
