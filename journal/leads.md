@@ -75,7 +75,7 @@ All were only read, unless the verdict says otherwise.
 | K20, K21, K42 to K45, K54: failed calls or stalls in single runs on starved machines | **Unexplained still.** Their logs or machines are gone. None recorded a wrong answer |
 | K22: calls past their deadlines | [Traced to the fault runner's load](bugs/fault-runs-miss-deadlines.md) |
 | K23, K46: large operations are slow under overload, or delay others | No rates are promised. The parts that reproduced have their own files, such as [this one](bugs/slow-reader-blocks-wide-reads.md). Recovery in 3.6 s was not measured again |
-| K31: a cut-off broker serves a revoked user; a restore brings grants back; a denial needs a reload; a failed epilog | Each needs information that the node cannot have, and each is documented. [A key wait that returned later data](bugs/key-wait-returns-write-after-revoke.md) is fixed |
+| K31: a cut-off broker serves a revoked user; a restore brings grants back; a denial needs a reload | Each needs information that the node cannot have, and each is documented. [A key wait that returned later data](bugs/key-wait-returns-write-after-revoke.md) is fixed |
 | K35: cycles with a broker of the first release; a skipped step of a CA rotation | A rolling upgrade starts from 0.3.0. A node that missed a step rejoins after `push` |
 | K36: a slow leader that never handed over | Seen with a variant that was not kept. [A related case](bugs/leader-without-replication-keeps-leading.md) is fixed |
 | K39: the window of deduplication | A later retry gets `ErrOutcomeUnknown`, and is not applied again. consistency.md now states the window |
@@ -175,9 +175,7 @@ Models listed these while they tested the release's fixes. They come from readin
 
 **Preemption**
 
-- The timer for SIGKILL also bounds the sending of SIGTERM. On a starved CPU, a grace period of 3 s still lost checkpoints (seen; not traced).
-- A launcher of 0.9.0 deletes the job's prefix after `--timeout`, which a newer one takes for a cancellation.
-- `scancel --signal=USR1` reaches a program twice (seen).
+- `scancel --signal=USR1` reaches a program twice, and a launcher of 0.9.0 can end the grace period of newer ones. Neither [has a safe fix](sigterm-without-stopping.md#limits).
 
 **Other**
 
@@ -245,7 +243,7 @@ Models listed these while they tested the release's fixes. They come from readin
 | 8. PyTorch's `barrier` misses a count that `add` completes | Fixed: `test_add_completes_barrier` |
 | 9. `import` accepts misspelled fields | [Fixed](bugs/import-accepts-misspelled-fields.md) |
 | 10. renameio syncs no directory, and keeps no owner | Fixed: the roster's directory is synced, and `TestRenewedCredentialsKeepTheirOwner` |
-| 11. Slurm can kill a requeued job's epilog | Open |
+| 11. Slurm can kill a requeued job's epilog | Fixed: [a process outside the scripts ends the job](slurm-job-end.md). `slurm-killed-epilog-leaks-grant` kills the epilog itself; a failed batch launch was not run |
 | 12. A session file on SMB | All I/O now uses the locked descriptor. Not tried on SMB |
 
 ### The operator's tools

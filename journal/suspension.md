@@ -17,4 +17,10 @@ The launcher does not stop itself after SIGTSTP: a SIGCONT that came first would
 It moves only the keys that still have the value that it wrote, so it never takes over another launcher's `pmi/abort`.
 
 The first version failed the job directly when the next launcher stayed suspended. It then waited for `--timeout`, because the killed launcher's node key remained. It now deletes that key, as the expiry would.
-If two adjacent launchers are killed during a suspension, that wait still happens.
+
+A model testing that version found two more duties of the usual lease that the long one lacked: [ending a launcher that is cut off](bugs/resumed-launcher-ignores-lost-broker.md),
+and [removing a dead launcher's key after a failure](bugs/failed-job-waits-for-killed-suspended-launcher.md).
+
+## Limits
+
+The keys of a launcher that is killed during a suspension stay for 7 days, or until `job end`, unless the author of the failure deletes the prefix. It does not if its `--timeout` ends before it has expired that node, or if it is cut off.

@@ -194,10 +194,12 @@ func Run(ctx context.Context, storeClient *client.Client, session *client.Sessio
 	}
 	lease := l.keys.lease
 	l.monitors.Go(func() { l.keepLease(lease) })
-	l.monitors.Go(func() { l.handleSuspensions(l.SuspensionNotices) })
+	registered, unregister := context.WithCancel(l.cleanup)
+	l.monitors.Go(func() { l.handleSuspensions(registered, l.SuspensionNotices) })
 	l.monitors.Go(l.watchAbort)
 	l.monitors.Go(l.publishPreemption)
 	defer l.monitors.Wait()
+	defer unregister()
 	defer l.waitForProcesses()
 	if err := l.runJob(); err != nil {
 		l.fail(err)
@@ -293,7 +295,7 @@ func (l *launcher) runJob() error {
 	if l.Layout.nodeCount > 1 {
 		l.monitors.Go(l.watchExitedNodes)
 		l.monitors.Go(l.shareRefusal)
-		l.monitors.Go(l.pollNextNodeState)
+		l.monitors.Go(func() { l.expireSuspendedNodes(l.job, l.getNextNodeIndex(), 1) })
 	}
 	l.exchange.events = make(chan rankEvent, 2*l.rankCount)
 	if l.pmix != nil {

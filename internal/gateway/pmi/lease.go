@@ -150,6 +150,14 @@ func (l *launcher) keepLease(lease *client.Lease) {
 	}
 }
 
+func (l *launcher) renewLease(ctx context.Context, leaseID client.LeaseID) error {
+	lease, err := l.session.ResumeLease(ctx, leaseID)
+	if err == nil {
+		lease.Close()
+	}
+	return err
+}
+
 // revokeReplacedLeases keeps the leases whose revocation fails.
 func (l *launcher) revokeReplacedLeases(ctx context.Context) {
 	l.keys.replaced = slices.DeleteFunc(l.keys.replaced, func(lease *client.Lease) bool {

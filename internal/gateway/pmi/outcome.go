@@ -215,8 +215,8 @@ func (l *launcher) publishFailure(ctx context.Context) (*JobError, error) {
 		failure = cmp.Or(l.terminatedRank.Load(), failure)
 		conditions = append(conditions, l.requireNoClaim())
 	}
-	operations := []client.Operation{client.DeleteOperation(reserveKey), l.newPutOperation("abort", encodeFailure(*failure))}
 	for ; ; conditions = membership {
+		operations := []client.Operation{client.DeleteOperation(reserveKey), l.newPutOperation("abort", encodeFailure(*failure))}
 		_, err := l.session.Commit(ctx, client.Txn{Conditions: conditions, Operations: operations})
 		if err == nil {
 			return failure, nil
@@ -321,15 +321,17 @@ func (l *launcher) isCanceled(ctx context.Context) bool {
 	if _, err := l.session.Get(ctx, l.formatNodeKey(l.NodeIndex)); !errors.Is(err, client.ErrNotFound) {
 		return false
 	}
-	lease, err := l.session.ResumeLease(ctx, l.keys.getLeaseID())
-	if err == nil {
-		lease.Close()
-	}
-	return err == nil
+	return l.renewLease(ctx, l.keys.getLeaseID()) == nil
 }
 
 // waitForNodeKeyDeletion returns once every launcher has read pmi/abort or lost its lease.
 func (l *launcher) waitForNodeKeyDeletion(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The ring of watches has ended.
+	for index := 0; index < l.Layout.nodeCount; index += client.MaxReadKeys {
+		l.monitors.Go(func() { l.expireSuspendedNodes(ctx, index, min(client.MaxReadKeys, l.Layout.nodeCount-index)) })
+	}
 	keys := map[string]bool{}
 	for batch, err := range l.session.Watch(ctx, client.WatchPrefix(l.formatName("node/"))) {
 		if err != nil {

@@ -3,12 +3,13 @@ package pmi
 // A scheduler that suspends a job sends SIGTSTP, and SIGSTOP a little later: Slurm after 2 s. A stopped launcher
 // renews nothing, so at SIGTSTP it moves its keys to a lease that outlasts the suspension, and later moves them back.
 // That lease does not show the launcher's death. So it sets pmi/watcher/INDEX to suspendedState meanwhile, and the
-// previous launcher fails the job if it runs for the usual lease's TTL and sees no change.
+// previous launcher deletes its node key if it runs for the usual lease's TTL and sees no change. So does the author of pmi/abort.
 //
 // Both sides count sleeps instead of reading a clock, so that the time for which they are stopped does not count.
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"strconv"
@@ -42,21 +43,22 @@ type suspension struct {
 	publishedState string
 }
 
-// handleSuspensions returns when the job ends. After an error the keys stay with a lease that is still renewed, and the next tick retries.
-func (l *launcher) handleSuspensions(notices <-chan os.Signal) {
+// handleSuspensions outlasts a failure of the job, because a launcher that stays in suspendedState counts as dead.
+// After an error the keys stay with a lease that is still renewed, and the next tick retries.
+func (l *launcher) handleSuspensions(ctx context.Context, notices <-chan os.Signal) {
 	s := suspension{publishedState: runningState}
 	var tick <-chan time.Time
 	for {
 		select {
-		case <-l.job.Done():
+		case <-ctx.Done():
 			return
 		case <-notices:
 			s.remainingTickCount, s.publishedState = noticeTickCount, ""
 		case <-tick:
 			s.remainingTickCount, s.leaseTickCount = s.remainingTickCount-1, s.leaseTickCount+1
 		}
-		ctx, cancel := l.newRequestContext()
-		err := l.updateLease(ctx, &s)
+		requestCtx, cancel := context.WithTimeout(ctx, l.Timeout)
+		err := l.updateLease(requestCtx, &s)
 		cancel()
 		if err != nil && s.remainingTickCount == noticeTickCount && l.job.Err() == nil {
 			slog.Warn("the job may not outlast a suspension", "prefix", l.Prefix, "error", err)
@@ -80,6 +82,9 @@ func (l *launcher) updateLease(ctx context.Context, s *suspension) error {
 		}
 		l.keys.setLease(lease)
 		l.monitors.Go(func() { l.keepLease(lease) })
+		if isStopExpected {
+			l.monitors.Go(func() { l.probeLongLease(lease.ID()) })
+		}
 		s.hasLongLease, s.leaseTickCount = isStopExpected, 0
 	}
 	if isStopExpected {
@@ -116,40 +121,79 @@ func (l *launcher) publishState(ctx context.Context, s *suspension, state string
 
 func formatWatcherName(nodeIndex int) string { return "watcher/" + strconv.Itoa(nodeIndex) }
 
-// pollNextNodeState fails the job if the next launcher stays suspended, or was killed during a suspension, while this one runs.
-func (l *launcher) pollNextNodeState() {
-	nodeIndex, interval := l.getNextNodeIndex(), l.getLeaseTTL()/statePollsPerTTL
-	key, timeout := l.formatName(formatWatcherName(nodeIndex)), l.getLeaseTTL()+noticeTickCount*suspensionTick
-	var version uint64
-	var elapsed time.Duration
-	for sleepUnlessDone(l.job, interval) {
-		// Only a Latest read shows that the store is available to the other launcher. A running job needs none.
-		var options []client.ReadOption
-		if version != 0 {
-			options = append(options, client.Latest())
+// probeLongLease fails the job of a launcher that is cut off, after the same running time as keepLease does with the usual lease.
+// It returns once the lease is replaced.
+func (l *launcher) probeLongLease(leaseID client.LeaseID) {
+	interval := l.getLeaseTTL() / statePollsPerTTL
+	for sleepUnlessDone(l.job, interval) && leaseID == l.keys.getLeaseID() {
+		ctx, cancel := withRunningTimeout(l.job, l.getLeaseTTL()-interval+l.Timeout)
+		err := l.renewLease(ctx, leaseID)
+		for client.IsRetryable(err) && sleepUnlessDone(ctx, suspensionTick) {
+			err = l.renewLease(ctx, leaseID)
 		}
-		ctx, cancel := context.WithTimeout(l.job, interval)
-		entry, err := l.session.Get(ctx, key, options...)
 		cancel()
-		switch {
-		case err != nil || string(entry.Value) != suspendedState:
-			version = 0
-		case entry.ModifiedVersion != version:
-			version, elapsed = entry.ModifiedVersion, 0
-		default:
-			if elapsed += interval; elapsed >= timeout {
-				l.expireNode(nodeIndex, entry)
-			}
+		if err != nil && leaseID == l.keys.getLeaseID() {
+			l.fail(fmt.Errorf("renew the launcher's lease after a suspension: %w", err))
 		}
 	}
 }
 
-// expireNode deletes a launcher's node key, as the expiry of its usual lease would, unless state has changed. The ring of watches then fails the job.
-func (l *launcher) expireNode(nodeIndex int, state client.Entry) {
-	ctx, cancel := l.newRequestContext()
-	defer cancel()
-	_, _ = l.session.Commit(ctx, client.Txn{ // The next poll retries.
+// withRunningTimeout is context.WithTimeout without the time for which the process is stopped.
+func withRunningTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		defer cancel(context.DeadlineExceeded)
+		for timeout > 0 && sleepUnlessDone(ctx, suspensionTick) {
+			timeout -= suspensionTick
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// expireSuspendedNodes deletes the node key of each launcher that stays suspended, or was killed during a suspension,
+// while this one runs. It reads the states of nodeCount nodes from firstIndex, until ctx ends.
+func (l *launcher) expireSuspendedNodes(ctx context.Context, firstIndex, nodeCount int) {
+	interval, timeout := l.getLeaseTTL()/statePollsPerTTL, l.getLeaseTTL()+noticeTickCount*suspensionTick
+	keys := make([]string, nodeCount)
+	for offset := range keys {
+		keys[offset] = l.formatName(formatWatcherName(firstIndex + offset))
+	}
+	// ages has the time for which each write of suspendedState has lasted.
+	type stateWrite struct {
+		key     string
+		version uint64
+	}
+	var ages map[stateWrite]time.Duration
+	for sleepUnlessDone(ctx, interval) {
+		// Only a Latest read shows that the store is available to the other launchers. A running job needs none.
+		var options []client.ReadOption
+		if len(ages) > 0 {
+			options = append(options, client.Latest())
+		}
+		requestCtx, cancel := context.WithTimeout(ctx, interval)
+		states, _ := l.session.GetMany(requestCtx, keys, options...) // An error resets all ages.
+		previousAges := ages
+		ages = map[stateWrite]time.Duration{}
+		for offset, state := range states {
+			if write := (stateWrite{state.Key, state.ModifiedVersion}); string(state.Value) == suspendedState {
+				age, isKnown := previousAges[write]
+				if isKnown {
+					age += interval
+				}
+				if age < timeout || l.expireNode(requestCtx, firstIndex+offset, state) != nil {
+					ages[write] = age
+				}
+			}
+		}
+		cancel()
+	}
+}
+
+// expireNode deletes a launcher's node key, as the expiry of its usual lease would, unless state has changed.
+func (l *launcher) expireNode(ctx context.Context, nodeIndex int, state client.Entry) error {
+	_, err := l.session.Commit(ctx, client.Txn{
 		Conditions: []client.Condition{client.IfVersion(state.Key, state.ModifiedVersion)},
 		Operations: []client.Operation{client.DeleteOperation(l.formatNodeKey(nodeIndex))},
 	})
+	return err
 }
