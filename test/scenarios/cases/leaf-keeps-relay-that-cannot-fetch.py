@@ -1,5 +1,5 @@
-"""The switch port of a relay has an MTU of 8,950 bytes in a network of 9,000. Its leaf, whose other relay works, reads a
-value of 12 kB that the relay has not cached.
+"""The switch port of a relay has an MTU of 8,950 bytes in a network of 9,000. Its leaf, whose other relay works, reads
+a value of 12 kB that the relay has not cached.
 
 With --control, the port keeps the MTU of 9,000 bytes.
 """

@@ -1,5 +1,5 @@
-"""The switch port of a relay has an MTU of 8,950 bytes in a network of 9,000. Its leaf, whose other relay works, reads a
-value of 200 kB that the relay has cached.
+"""The switch port of a relay has an MTU of 8,950 bytes in a network of 9,000. Its leaf, whose other relay works, reads
+a value of 200 kB that the relay has cached.
 
 With --control, the port keeps the MTU of 9,000 bytes.
 """
