@@ -172,11 +172,17 @@ func checkRemoved(path string) error {
 }
 
 func checkOpenMPIWithoutHelper(f *fixture, binary string) {
-	launcher := f.startProgram(1, slices.Concat([]string{"rootcast", "exec", "-n", "2", "--pmix-helper="}, openMPIEnvironment, []string{binary})...)
-	if status, output := launcher.waitForExit(), launcher.getOutput(); status == 0 || strings.Contains(output, "size=1") {
-		f.T.Fatalf("the ranks ran as separate jobs:\n%s", output)
+	// Open MPI 4 sometimes loses a rank's message on its way to its own daemon, and prints this instead.
+	const lostMessageError, maxAttemptCount = "Data unpack had inadequate space in file util/show_help.c", 5
+	output := lostMessageError
+	for attempt := 0; attempt < maxAttemptCount && strings.Contains(output, lostMessageError); attempt++ {
+		launcher := f.startProgram(1, slices.Concat([]string{"rootcast", "exec", "-n", "2", "--pmix-helper="}, openMPIEnvironment, []string{binary})...)
+		status := launcher.waitForExit()
+		if output = launcher.getOutput(); status == 0 || strings.Contains(output, "size=1") {
+			f.T.Fatalf("the ranks ran as separate jobs:\n%s", output)
+		}
 	}
-	requireContains(f.T, launcher.getOutput(), "install_rootcast-pmix")
+	requireContains(f.T, output, "install_rootcast-pmix")
 }
 
 func checkHelperFailures(f *fixture) {

@@ -65,9 +65,11 @@ func TestMemberWithMissingDataIsRepairedBeforeItVotes(t *testing.T) {
 		memberArguments []string
 		// expectedLog is in the member's log once its files with filePrefix are in use.
 		expectedLog string
+		// The files from firstRemovedIndex on are removed, except for the last. A checkpoint has two or more, and any other may be unused.
+		firstRemovedIndex int
 	}{
-		"hole in the log":         {filePrefix: "log-"},
-		"missing checkpoint part": {"checkpoint-", []string{"--checkpoint-bytes=16384"}, "wrote a checkpoint"},
+		"hole in the log":         {filePrefix: "log-", firstRemovedIndex: 1},
+		"missing checkpoint part": {"checkpoint-", []string{"--checkpoint-bytes=16384"}, "wrote a checkpoint", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -84,7 +86,7 @@ func TestMemberWithMissingDataIsRepairedBeforeItVotes(t *testing.T) {
 			}
 			f.KillNodes(leader, damaged)
 			paths := f.listFiles(damaged, test.filePrefix)
-			for _, path := range paths[1 : len(paths)-1] {
+			for _, path := range paths[test.firstRemovedIndex : len(paths)-1] {
 				requireNoError(f.T, os.Remove(path))
 			}
 			f.StartNodes(damaged, lagging)
