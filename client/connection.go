@@ -124,13 +124,19 @@ func (c *connection) RoundTrip(ctx context.Context, request wire.Request, reply 
 }
 
 // SelectRenewalConnection implements clientcore.RenewalRouter. A client that sends only small requests opens no further connection.
-func (c *connection) SelectRenewalConnection(ctx context.Context) *clientcore.Connection {
-	if c.hasSentLargeRequest.Load() && c.endpoint.renewalEndpoint != nil {
-		if other, err := c.endpoint.renewalEndpoint.connect(ctx); err == nil && other.Store == c.Store {
-			return &other.Connection
-		}
+func (c *connection) SelectRenewalConnection(ctx context.Context) (*clientcore.Connection, error) {
+	if !c.hasSentLargeRequest.Load() || c.endpoint.renewalEndpoint == nil {
+		return &c.Connection, nil
 	}
-	return &c.Connection
+	startTime := time.Now()
+	switch other, err := c.endpoint.renewalEndpoint.connect(ctx); {
+	case err == nil && other.Store == c.Store:
+		return &other.Connection, nil
+	case IsRetryable(err) && c.endpoint.hasFallback && time.Since(startTime) >= failoverDelay/2:
+		// The broker is probably paused. A later attempt does not wait for the same dial again, and uses c.
+		return nil, err
+	}
+	return &c.Connection, nil
 }
 
 // SendOneWay implements clientcore.OneWaySender.

@@ -89,3 +89,16 @@ func TestRenewalsPassLargeRequestThatBrokerPostpones(t *testing.T) {
 		expectEqual(t, "count of connections after a large "+name, broker.connectionCount.Load(), 2)
 	}
 }
+
+func TestRenewalFailsOverFromUnansweredHandshake(t *testing.T) {
+	t.Parallel()
+	answer := replyInOrder(&wire.RenewReply{TTLs: []time.Duration{time.Hour}})
+	paused, fallback := startBroker(t, answer), startBroker(t, answer)
+	session, ctx := dialSession(t, paused, fallback), newContext(t, testTimeout)
+	session.client.getPreferredConnection().hasSentLargeRequest.Store(true)
+	expectError(t, session.Observe(newToken(5)), nil)
+	paused.handshakeDelay.Store(int64(handshakeTimeout))
+	_, err := session.ResumeLease(ctx, 5)
+	expectError(t, err, nil)
+	expectEqual(t, "count of renewals at the paused broker", len(getRequests[*wire.Renew](paused)), 0)
+}

@@ -39,7 +39,8 @@ type OneWaySender interface {
 // RenewalRouter is a Transport on which a request may wait behind a large one.
 type RenewalRouter interface {
 	// SelectRenewalConnection returns a connection to the same store for a request that keeps a lease or a pin alive.
-	SelectRenewalConnection(ctx context.Context) *Connection
+	// An error ends the attempt.
+	SelectRenewalConnection(ctx context.Context) (*Connection, error)
 }
 
 // Connection is the state of a connection to a broker, which serves the one store named in its wire.Welcome.
@@ -85,11 +86,11 @@ func (c *Connection) sendOneWay(id uint64, message wire.Message) {
 	}
 }
 
-func (c *Connection) selectRenewalConnection(ctx context.Context) *Connection {
+func (c *Connection) selectRenewalConnection(ctx context.Context) (*Connection, error) {
 	if router, canRoute := c.Transport.(RenewalRouter); canRoute {
 		return router.SelectRenewalConnection(ctx)
 	}
-	return c
+	return c, nil
 }
 
 // Init sets the connection's state from the handshake with the endpoint at path.

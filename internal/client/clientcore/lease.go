@@ -93,7 +93,11 @@ func (s *Session) RenewLeases(ctx context.Context, listIDs func() []kv.LeaseID) 
 		if len(ids) == 0 {
 			return nil
 		}
-		connection, sentAt = connection.selectRenewalConnection(ctx), s.Client.Now()
+		connection, err := connection.selectRenewalConnection(ctx)
+		if err != nil {
+			return err
+		}
+		sentAt = s.Client.Now()
 		if err := connection.RoundTrip(ctx, &wire.Renew{Timeout: timeout, Leases: ids}, &reply); err != nil {
 			return err
 		}

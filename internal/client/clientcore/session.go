@@ -160,7 +160,10 @@ func (s *Session) sendRequest(
 			return errRangeUnsupported
 		}
 		if pin, isPin := e.request.(*wire.Pin); isPin {
-			connection = connection.selectRenewalConnection(ctx)
+			var err error
+			if connection, err = connection.selectRenewalConnection(ctx); err != nil {
+				return err
+			}
 			s.Client.pins.recordRequest(connection, pin.Version)
 		}
 		if err := connection.RoundTrip(ctx, e.request, e.reply); err != nil {
