@@ -485,6 +485,22 @@ def test_add_completes_barrier(cluster: Cluster, prefix: str, executor: Executor
     wait.result()
 
 
+def test_late_release_ends_no_later_barrier(
+    cluster: Cluster, prefix: str, executor: Executor, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    waiter, last_rank = (Store(prefix, cluster.endpoints[0]) for _ in range(2))
+    waiter.add("step", 1)
+    delayed_puts = []
+    with monkeypatch.context() as patch:
+        patch.setattr(type(last_rank._session), "put", lambda _, *arguments, **__: delayed_puts.append(arguments))
+        last_rank.barrier("step", 2)
+    waiter.delete_key("step")
+    wait = executor.submit(waiter.barrier, "step", 2, timedelta(seconds=1.5))
+    last_rank.wait(["step"])
+    last_rank._session.put(*delayed_puts[0])
+    assert isinstance(wait.exception(), dist.DistStoreError)
+
+
 def test_short_timeout_fails_no_write(slow_cluster: Cluster, prefix: str) -> None:
     store = Store(prefix, slow_cluster.endpoints[0])
     assert store.add("count", 1) == 1

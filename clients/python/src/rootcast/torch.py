@@ -375,14 +375,15 @@ class Store(dist.Store):
         # Watching the count would wake every rank for each arrival.
         release_key = b"%s.%d" % (self._get_queue(key).length_key, world_size)
         if count >= world_size:
-            self._session.put(release_key, b"", timeout=request_seconds)
+            # The value is the version of the add, because this put may be delayed beyond a reset of key.
+            self._session.put(release_key, b"%d" % token.version, timeout=request_seconds)
             return
         watch = self._session.watch(release_key)
         while True:
             remaining = get_remaining_seconds(deadline)
             try:
                 entries = watch.read_batch(min(remaining, _POLL_SECONDS)).entries
-                if any(entry.modified_version >= token.version for entry in entries):
+                if any(int(entry.value or entry.modified_version) >= token.version for entry in entries):
                     return
             except RetryableError as error:
                 # No release follows an add that completes the count, or a last rank that dies between its commits.
