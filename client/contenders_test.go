@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"holloway.example/rootcast/internal/client/retry"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 )
@@ -102,6 +103,26 @@ func TestCloseWaitsForRemovalOfContender(t *testing.T) {
 			broker.expectDeletion(t)
 		})
 	}
+}
+
+func TestCloseWaitsLongerUnderLeaseOfAnotherClient(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	var isAvailable atomic.Bool
+	broker := &lockBroker{onWatch: cancel, answerCommit: func(operation kv.Operation) wire.Message {
+		if operation.Kind == kv.OperationDelete && !isAvailable.Load() {
+			return newRefusal(kv.CodeUnavailable)
+		}
+		return nil
+	}}
+	_, lease := broker.openSession(t)
+	session := dialSession(t, startBroker(t, broker.answerRequest))
+	expectError(t, session.Observe(newToken(5)), nil)
+	_, err := session.Lock(ctx, "lock", lease)
+	expectError(t, err, ErrNotFresh)
+	time.AfterFunc(retry.MinLockDrainTimeout*3/2, func() { isAvailable.Store(true) })
+	expectError(t, session.client.Close(), nil)
+	broker.expectDeletion(t)
 }
 
 func TestCloseRemovesWaitingContender(t *testing.T) {

@@ -51,6 +51,9 @@ func (s *Session) Lock(ctx context.Context, name string, lease *Lease) (*Lock, e
 	if !contenders.addContender() {
 		return nil, ErrClosed
 	}
+	if lease.session.client != s.client {
+		contenders.recordResumedLease(lease.ttl)
+	}
 	waiting, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(lease.lifetime, cancel)()

@@ -4,6 +4,7 @@
 #include <poll.h>
 
 _Thread_local int cancellation_descriptor = -1;
+_Thread_local atomic_bool is_thread_waiting;
 
 rootcast_status start_call(struct call *call, rootcast_session *session, const rootcast_options *options) {
   *call = (struct call){.session = session};
@@ -33,9 +34,11 @@ void wait_for_events(struct call *call, int socket, short events, int64_t until)
   struct pollfd sockets[] = {{.fd = socket, .events = events},
                              {.fd = interrupting_socket, .events = POLLIN},
                              {.fd = call->has_cancellation_event ? -1 : cancellation_descriptor, .events = POLLIN}};
+  bool was_waiting = atomic_exchange_explicit(&is_thread_waiting, true, memory_order_relaxed);
   bool has_event = ppoll(sockets, 3, &timeout, NULL) > 0;
   if (sockets[2].revents != 0) call->has_cancellation_event = true;
   if (!has_event || sockets[2].revents != 0 || read_clock() >= call->cancellation_check_time) check_cancellation(call);
+  atomic_store_explicit(&is_thread_waiting, was_waiting, memory_order_relaxed);
   if (sockets[1].revents != 0) call->is_interrupted = true;
 }
 

@@ -21,6 +21,7 @@ struct commit {
   // barrier is set for the writes of a fence, whose retry may get a reply without results.
   struct barrier *barrier;
   bool is_mergeable;
+  struct sent_commit *sent; // that of run_repeatable_commit
 };
 
 rootcast_status check_ttl(int64_t ttl_ms, int64_t min_ttl_ms) {
@@ -225,6 +226,7 @@ static void send_commit(struct request *request, struct commit *commit) {
   append_bytes(frame, (rootcast_bytes){commit->body.data, commit->body.size});
   append_uint(frame, commit->is_uncertain ? 0 : MAX_INDEX_AGE);
   if (merge_group != 0) append_fence_arrival(frame, commit->barrier, connection);
+  if (commit->sent) *commit->sent = (struct sent_commit){commit->body, commit->body_store};
   if (exchange_frames(request)) handle_commit_reply(request, commit);
   if (request->status == ROOTCAST_OUTCOME_UNKNOWN) {
     // The broker lost track of this attempt. Sending the same body again finds the outcome.
@@ -273,7 +275,7 @@ static rootcast_status run_attempts(struct call *call, struct commit commit, roo
 
 rootcast_status run_repeatable_commit(struct call *call, rootcast_txn txn, struct sent_commit *sent, rootcast_result *keys) {
   struct commit commit = {
-      .txn = txn, .keys = keys, .body = sent->body, .body_store = sent->store, .is_uncertain = sent->store != 0};
+      .txn = txn, .keys = keys, .body = sent->body, .body_store = sent->store, .is_uncertain = sent->store != 0, .sent = sent};
   rootcast_status status = explain_refusal(continue_attempts(call, &commit, NULL));
   *sent = (struct sent_commit){commit.body, status == ROOTCAST_OUTCOME_UNKNOWN ? commit.body_store : 0};
   return status;

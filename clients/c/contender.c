@@ -2,6 +2,8 @@
 // Only the end of the client or of the store stops a deletion: the key's lease may be resumed, or renewed by another process.
 #include "internal.h"
 
+#include "bindings.h"
+
 #include <poll.h>
 
 // A condition variable would be unusable in a forked child, and these waits are rare.
@@ -9,18 +11,23 @@ enum { DRAIN_POLL_MS = 2, RETRY_POLL_MS = 100 };
 
 // Guarded by state_mutex, as are each element's key and flags. A forked child ignores its parent's elements.
 static TAILQ_HEAD(contender_list, contender) contenders = TAILQ_HEAD_INITIALIZER(contenders);
+// Lets a process without contenders exit without taking state_mutex.
+static atomic_size_t contender_count;
 
 // The caller holds state_mutex.
 static struct contender *insert_contender(rootcast_client *client, rootcast_token token, rootcast_bytes key) {
   struct contender *contender = allocate_zeroed(sizeof *contender);
-  *contender = (struct contender){.process = getpid(), .client = client, .token = token, .key = copy_bytes(key)};
+  *contender =
+      (struct contender){.process = getpid(), .thread = pthread_self(), .client = client, .token = token, .key = copy_bytes(key)};
   TAILQ_INSERT_TAIL(&contenders, contender, process_link);
+  contender_count++;
   return contender;
 }
 
 // The caller holds state_mutex.
 static void destroy_contender(struct contender *contender) {
   TAILQ_REMOVE(&contenders, contender, process_link);
+  contender_count--;
   free((void *)contender->key.data);
   free((void *)contender->prefix.data);
   free(contender->commit.body.data);
@@ -145,29 +152,78 @@ void abandon_contender(struct contender *contender, const rootcast_session *sess
   pthread_mutex_unlock(&state_mutex);
 }
 
+// A signal handler may have interrupted the holder of state_mutex, which then never releases it.
+static bool try_lock_state(void) {
+  struct timespec deadline;
+  clock_gettime(CLOCK_REALTIME, &deadline);
+  deadline.tv_sec += MIN_LOCK_DRAIN_TIMEOUT / SECOND;
+  return pthread_mutex_timedlock(&state_mutex, &deadline) == 0;
+}
+
+// Reports whether the contender's call is on this thread's stack, and so cannot continue. The caller holds state_mutex.
+static bool is_interrupted(const struct contender *contender) {
+  return !contender->is_abandoned && pthread_equal(contender->thread, pthread_self());
+}
+
+// Passes the deletion of a call's key to the removal thread. The caller holds state_mutex.
+static void abandon_duplicate(struct contender *original) {
+  original->is_drained = true;
+  struct contender *duplicate = insert_contender(original->client, original->token, original->key);
+  duplicate->is_abandoned = true;
+  if (original->key.size > 0 || original->commit.store == 0) return;
+  duplicate->prefix = copy_bytes(original->prefix);
+  duplicate->lease_id = original->lease_id;
+  memcpy(duplicate->value, original->value, sizeof duplicate->value);
+  duplicate->commit.store = original->commit.store;
+  append_raw(&duplicate->commit.body, original->commit.body.data, original->commit.body.size);
+}
+
 // Abandons a duplicate of each key that a call still owns, since that call may be the one whose signal handler is closing the
-// client. Returns whether the client may still have a key to delete.
-static bool abandon_all_keys(rootcast_client *client) {
+// client. Another thread's call completes its commit first, and without may_allocate also deletes its own key.
+// Returns whether the client may still have a key to delete.
+static bool abandon_all_keys(rootcast_client *client, bool may_allocate) {
   bool has_keys = false;
   pid_t process = getpid();
-  pthread_mutex_lock(&state_mutex);
+  if (!try_lock_state()) return false;
   for (struct contender *next = TAILQ_FIRST(&contenders); next; next = TAILQ_NEXT(next, process_link)) {
     if (next->process != process || next->client != client || next->is_drained) continue;
-    has_keys = true;
-    if (!next->is_abandoned && next->key.size > 0) {
-      next->is_drained = true;
-      insert_contender(client, next->token, next->key)->is_abandoned = true;
-    }
+    has_keys |= may_allocate || !is_interrupted(next);
+    if (may_allocate && !next->is_abandoned && (next->key.size > 0 || (is_interrupted(next) && is_thread_waiting)))
+      abandon_duplicate(next);
   }
-  start_removals(client);
+  if (may_allocate) start_removals(client);
   pthread_mutex_unlock(&state_mutex);
   return has_keys;
 }
 
-void drain_contenders(rootcast_client *client) {
+static int64_t get_drain_timeout(const rootcast_client *client) {
+  return MIN(MAX(client->resumed_ttl, MIN_LOCK_DRAIN_TIMEOUT), MAX_LOCK_DRAIN_TIMEOUT);
+}
+
+static void drain_client(rootcast_client *client, bool may_allocate) {
   client->is_closing = true;
-  int64_t deadline = read_clock() + MIN(MAX(client->resumed_ttl, MIN_LOCK_DRAIN_TIMEOUT), MAX_LOCK_DRAIN_TIMEOUT);
-  while (abandon_all_keys(client) && read_clock() < deadline) poll(NULL, 0, DRAIN_POLL_MS);
+  int64_t deadline = read_clock() + get_drain_timeout(client);
+  while (abandon_all_keys(client, may_allocate) && read_clock() < deadline) poll(NULL, 0, DRAIN_POLL_MS);
+}
+
+void drain_contenders(rootcast_client *client) { drain_client(client, true); }
+
+void await_removals(void) {
+  pid_t process = getpid();
+  for (int64_t start_time = read_clock();; poll(NULL, 0, DRAIN_POLL_MS)) {
+    bool has_keys = false;
+    pthread_mutex_lock(&state_mutex);
+    for (struct contender *next = TAILQ_FIRST(&contenders); next; next = TAILQ_NEXT(next, process_link)) {
+      if (next->process != process || !next->is_abandoned) continue;
+      if (read_clock() < start_time + get_drain_timeout(next->client)) {
+        has_keys = true;
+      } else {
+        next->client->resumed_ttl = 0; // A drain that follows must not wait as long again.
+      }
+    }
+    pthread_mutex_unlock(&state_mutex);
+    if (!has_keys) return;
+  }
 }
 
 void join_removals(rootcast_client *client) {
@@ -177,16 +233,23 @@ void join_removals(rootcast_client *client) {
   pthread_mutex_unlock(&state_mutex);
 }
 
-// A program need not close its clients.
-__attribute__((destructor)) static void drain_at_exit(void) {
-  for (pid_t process = getpid();;) {
+// A signal handler may have interrupted malloc, unless it has interrupted a wait of this library.
+static void drain_process(bool may_be_in_handler) {
+  for (pid_t process = getpid(); contender_count > 0 && try_lock_state();) {
     rootcast_client *client = NULL;
-    pthread_mutex_lock(&state_mutex);
-    for (struct contender *next = TAILQ_FIRST(&contenders); next && !client; next = TAILQ_NEXT(next, process_link)) {
-      if (next->process == process && !next->client->is_closing) client = next->client;
+    bool may_allocate = !may_be_in_handler;
+    for (struct contender *next = TAILQ_FIRST(&contenders); next; next = TAILQ_NEXT(next, process_link)) {
+      if (next->process != process) continue;
+      if (!next->client->is_closing) client = next->client;
+      if (is_interrupted(next) && is_thread_waiting) may_allocate = true;
     }
     pthread_mutex_unlock(&state_mutex);
     if (!client) return;
-    drain_contenders(client);
+    drain_client(client, may_allocate);
   }
 }
+
+void drain_all_contenders(void) { drain_process(false); }
+
+// A program need not close its clients. Its signal handler may call exit.
+__attribute__((destructor)) static void drain_at_exit(void) { drain_process(true); }

@@ -136,7 +136,7 @@ void interrupt_connections(const struct endpoint *endpoint);
 struct rootcast_client {
   atomic_bool is_closed;
   atomic_bool is_closing;      // set before is_closed, while contenders are drained
-  _Atomic int64_t resumed_ttl; // the longest of a lease that a session has resumed
+  _Atomic int64_t resumed_ttl; // the longest of a lease that a session has resumed, or of another client's under a lock
   // Guarded by state_mutex. removal_thread deletes abandoned contenders while is_removing, and is joinable in removal_process.
   pthread_t removal_thread;
   pid_t removal_process;
@@ -246,6 +246,8 @@ rootcast_status start_call(struct call *call, rootcast_session *session, const r
 bool has_call_ended(const struct call *call);
 // Sets the error of a call that has ended.
 rootcast_status describe_call_end(const struct call *call);
+// Set while the thread is in wait_for_events, where a signal handler or should_cancel finds its call in a consistent state.
+extern _Thread_local atomic_bool is_thread_waiting;
 // Waits for events on socket, which may be -1, until a time or a signal. It runs should_cancel without an event, and every tick.
 void wait_for_events(struct call *call, int socket, short events, int64_t until);
 void sleep_before_retry(struct call *call, int64_t *backoff);
@@ -282,6 +284,7 @@ rootcast_status check_txn(rootcast_txn txn);
 rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums);
 
 // The encoding of a commit, whose owner frees body. store is zero unless the commit's outcome is unknown.
+// It is also valid while the commit's thread is in wait_for_events.
 struct sent_commit {
   struct buffer body;
   uint64_t store;
@@ -317,6 +320,7 @@ void generate_sequential_keys(rootcast_txn txn, rootcast_result *keys);
 struct contender {
   TAILQ_ENTRY(contender) process_link;
   pid_t process;
+  pthread_t thread; // that of the call
   rootcast_client *client;
   bool is_abandoned;
   bool is_drained; // the client is closing, and deletes the key without the call
@@ -349,6 +353,8 @@ void join_removals(rootcast_client *client);
 
 // lease.c
 
+// Precedes a lock of client under lease, which outlives client if it is another client's.
+void record_lock_lease(rootcast_client *client, rootcast_lease *lease);
 // Must succeed before session sends lease_id, which a forced recovery or a bootstrap reuses.
 rootcast_status bind_lease_store(rootcast_session *session, uint64_t lease_id);
 

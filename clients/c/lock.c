@@ -112,6 +112,7 @@ rootcast_status rootcast_lock(rootcast_session *session, rootcast_bytes name, ro
   RETURN_IF_ERROR(start_call(&lock_call.call, session, &waiting));
   RETURN_IF_ERROR(check_key("lock name", name));
   RETURN_IF_ERROR(check_lock_call(&lock_call));
+  record_lock_lease(session->client, lease);
   char prefix[MAX_KEY_BYTES + 1];
   *(char *)mempcpy(prefix, name.data, name.size) = '/';
   struct contender *contender = lock_call.contender = create_contender(session, (rootcast_bytes){0});

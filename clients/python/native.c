@@ -4,6 +4,7 @@
 #define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030A0000
 #include <Python.h>
+#include <stdatomic.h>
 
 #include "librootcast/bindings.h"
 
@@ -255,6 +256,12 @@ DEFINE_FUNCTION(close_client) {
   rootcast_client *client = PyCapsule_GetPointer(PyTuple_GetItem(arguments, 0), CLIENT);
   RUN_WITHOUT_GIL(rootcast_close_client(client));
   return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+DEFINE_FUNCTION(await_removals) {
+  (void)arguments;
+  RUN_WITHOUT_GIL(await_removals());
+  Py_RETURN_NONE;
 }
 
 DEFINE_FUNCTION(new_session) {
@@ -558,6 +565,7 @@ DEFINE_FUNCTION(unlock) {
 
 static PyMethodDef functions[] = {LIST_FUNCTION(dial),
                                   LIST_FUNCTION(close_client),
+                                  LIST_FUNCTION(await_removals),
                                   LIST_FUNCTION(new_session),
                                   LIST_FUNCTION(get_token),
                                   LIST_FUNCTION(parse_token),
@@ -593,5 +601,8 @@ static PyMethodDef functions[] = {LIST_FUNCTION(dial),
 PyMODINIT_FUNC PyInit__native(void) {
   static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "rootcast._native", .m_size = sizeof(struct result_types),
                                    .m_methods = functions};
+  // A daemon thread ends when it next needs the GIL, and so cannot delete its own key.
+  static atomic_flag is_registered = ATOMIC_FLAG_INIT;
+  if (!atomic_flag_test_and_set(&is_registered)) Py_AtExit(drain_all_contenders);
   return PyModuleDef_Init(&definition);
 }

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, compile_program, compile_sanitized_program, read_output, start_process
-from rootcast import Session
+from rootcast import LATEST, Session
 
 DIRECTORY = Path(__file__).parent
 EXAMPLES = DIRECTORY.parent.parent / "examples"
@@ -17,6 +17,19 @@ def test_api(cluster: Cluster, key: str, tmp_path: Path, sanitizer: str) -> None
     program = compile_sanitized_program(DIRECTORY / "api_test.c", tmp_path, sanitizer)
     with start_process(program, key, endpoint=cluster.endpoints[0]) as process:
         assert process.wait() == 0
+
+
+@pytest.mark.parametrize("exit_point", ["mutex", "mutex-in-lock", "malloc", "wait"])
+def test_exit_in_signal_handler(cluster: Cluster, peer: Session, prefix: str, tmp_path: Path, exit_point: str) -> None:
+    program = compile_program(DIRECTORY / "exit_test.c", tmp_path)
+    with (
+        peer.grant_lease(60) as lease,
+        peer.lock(prefix + "lock", lease),
+        start_process(program, prefix + "lock", exit_point, endpoint=cluster.endpoints[0]) as process,
+    ):
+        assert process.wait(50) == 0
+        if exit_point == "wait":
+            assert peer.count(prefix, LATEST) == 1
 
 
 def test_header_compiles_as_cplusplus() -> None:

@@ -1,12 +1,13 @@
 """Lease IDs across stores, the error of a grant that was applied, and the end of a lease."""
 
 import contextlib
+import sys
 from concurrent.futures import Executor
 
 import pytest
 
 import rootcast
-from cluster import Cluster, wait_until
+from cluster import Cluster, start_process, wait_until
 from rootcast import LATEST, Session, Token
 
 
@@ -71,6 +72,21 @@ def test_closed_lease_ends_its_wait(session: Session, prefix: str, key: str, exe
         getattr(lease, method)()
         assert isinstance(wait.exception(), rootcast.ClosedError)
         wait_until(lambda: session.count(prefix, LATEST) == 1)
+
+
+def test_exit_removes_contender_of_daemon_thread(cluster: Cluster, session: Session, prefix: str) -> None:
+    script = """
+import sys, threading, rootcast
+session = rootcast.Client().new_session()
+lease = session.resume_lease(session.grant_lease(60).id)
+threading.Thread(target=session.lock, args=(sys.argv[1], lease), daemon=True).start()
+while session.count(sys.argv[1], rootcast.LATEST) < 2:
+    pass
+"""
+    with session.grant_lease(60) as lease, session.lock(prefix + "lock", lease):
+        with start_process(sys.executable, "-c", script, prefix + "lock", endpoint=cluster.endpoints[0]) as process:
+            assert process.wait(50) == 0
+        assert session.count(prefix, LATEST) == 1
 
 
 def test_closed_client_ends_waits(cluster: Cluster, session: Session, prefix: str, executor: Executor) -> None:

@@ -1,9 +1,12 @@
 """Locks."""
 
 import contextlib
+import functools
 import os
+import sys
 from collections.abc import Callable
 
+from . import _native
 from ._errors import Error
 from ._lease import Lease
 from ._token import Token
@@ -11,6 +14,14 @@ from ._types import Condition
 
 # Seconds to wait for the release of a lock that its caller did not receive. A failed wait has the same limit.
 _ABANDON_TIMEOUT = 2
+
+
+@functools.cache
+def await_removals_at_exit(_process_id: int) -> None:
+    """Make a child of multiprocessing wait for the deletion of abandoned keys. Its os._exit runs no destructor."""
+    util = sys.modules.get("multiprocessing.util")
+    if util and sys.modules["multiprocessing"].parent_process():
+        util.Finalize(None, _native.await_removals, exitpriority=-sys.maxsize)
 
 
 class Lock:

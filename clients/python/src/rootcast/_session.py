@@ -8,7 +8,7 @@ from typing import TypeVar, cast
 
 from . import _native
 from ._lease import Lease
-from ._lock import Lock
+from ._lock import Lock, await_removals_at_exit
 from ._results import call_once
 from ._rounds import RoundCall
 from ._token import Token
@@ -296,6 +296,7 @@ class Session:
         """Wait for a lock, which lasts until it is unlocked or lease ends. Contenders get it in order."""
         if not isinstance(lease, Lease):
             raise TypeError(f"lease has type {type(lease)}: expected rootcast.Lease")
+        await_removals_at_exit(os.getpid())
         acquired: dict[None, tuple[bytes, int]] = {}
         arguments = self._handle, self._select_timeout(timeout), name, lease._get_handle()
         try:
@@ -306,6 +307,7 @@ class Session:
             raise
 
     def _unlock_key(self, key: bytes, timeout: float | None) -> Token:
+        await_removals_at_exit(os.getpid())
         return Token(*_native.unlock(self._handle, self._select_timeout(timeout), key))
 
 
