@@ -19,7 +19,7 @@ type contenderSet struct {
 	count int
 	// emptied is closed when count falls to zero after closing has ended. It is nil unless drain waits for that.
 	emptied chan struct{}
-	// resumedTTL is the longest TTL of a lease that the client has resumed, or of another client's under which it has locked.
+	// resumedTTL is the longest TTL of a lease that the client has resumed.
 	resumedTTL time.Duration
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/client/retry"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 )
@@ -105,24 +104,37 @@ func TestCloseWaitsForRemovalOfContender(t *testing.T) {
 	}
 }
 
-func TestCloseWaitsLongerUnderLeaseOfAnotherClient(t *testing.T) {
+func TestClientOfLeaseRemovesContenderOfClosedClient(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithCancel(t.Context())
-	var isAvailable atomic.Bool
-	broker := &lockBroker{onWatch: cancel, answerCommit: func(operation kv.Operation) wire.Message {
-		if operation.Kind == kv.OperationDelete && !isAvailable.Load() {
-			return newRefusal(kv.CodeUnavailable)
-		}
-		return nil
-	}}
-	_, lease := broker.openSession(t)
-	session := dialSession(t, startBroker(t, broker.answerRequest))
-	expectError(t, session.Observe(newToken(5)), nil)
-	_, err := session.Lock(ctx, "lock", lease)
-	expectError(t, err, ErrNotFresh)
-	time.AfterFunc(retry.MinLockDrainTimeout*3/2, func() { isAvailable.Store(true) })
-	expectError(t, session.client.Close(), nil)
-	broker.expectDeletion(t)
+	for name, unansweredKind := range map[string]kv.OperationKind{"put": kv.OperationPutSequential, "deletion": kv.OperationDelete} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithCancel(t.Context())
+			failing := &lockBroker{onWatch: cancel, answerCommit: func(operation kv.Operation) wire.Message {
+				if operation.Kind != unansweredKind {
+					return nil
+				}
+				cancel()
+				return disconnect
+			}}
+			deleted, reportDeletion := context.WithCancel(newContext(t, testTimeout))
+			healthy := &lockBroker{answerCommit: func(operation kv.Operation) wire.Message {
+				if operation.Key == contenderKey {
+					reportDeletion()
+				}
+				return nil
+			}}
+			owner, lease := healthy.openSession(t)
+			session := dialSession(t, startBroker(t, failing.answerRequest))
+			expectError(t, session.Observe(newToken(5)), nil)
+			_, err := session.Lock(ctx, "lock", lease)
+			expectError(t, err, ErrNotFresh)
+			expectError(t, session.client.Close(), nil)
+			<-deleted.Done()
+			expectError(t, owner.client.Close(), nil)
+			healthy.expectDeletion(t)
+		})
+	}
 }
 
 func TestCloseRemovesWaitingContender(t *testing.T) {

@@ -25,6 +25,8 @@ type Lock struct {
 	session     *Session
 	prefix, key string
 	version     uint64
+	// leaseClient renews the key's lease. It is nil if that is the session's client.
+	leaseClient *Client
 }
 
 // Lock waits until the caller holds the lock called name, which it keeps until Unlock or the end of lease.
@@ -52,7 +54,7 @@ func (s *Session) Lock(ctx context.Context, name string, lease *Lease) (*Lock, e
 		return nil, ErrClosed
 	}
 	if lease.session.client != s.client {
-		contenders.recordResumedLease(lease.ttl)
+		lock.leaseClient = lease.session.client
 	}
 	waiting, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -86,7 +88,7 @@ func (l *Lock) enqueue(ctx context.Context, commit *clientcore.Commit) error {
 }
 
 // startRemoval takes over a count of contenderSet, and deletes the key that commit may have put. commit may be nil if key is set.
-// Only the end of the client or of the store stops it: the lease may be resumed, or renewed by another process.
+// Only the end of both clients or of the store stops it: the lease may be resumed, or renewed by another process.
 func (l *Lock) startRemoval(commit *clientcore.Commit) (done <-chan struct{}) {
 	client, finished := l.session.client, make(chan struct{})
 	go func() {
@@ -95,12 +97,29 @@ func (l *Lock) startRemoval(commit *clientcore.Commit) (done <-chan struct{}) {
 		for {
 			// A user whose grant returns in time still has the key.
 			err := l.removeKey(client.lifetime, commit)
-			if err == nil || errors.Is(err, ErrWrongStore) || !client.core.Sleep(client.contenders.closing, retry.LockRemovalInterval) {
+			if err == nil || errors.Is(err, ErrWrongStore) {
+				return
+			}
+			if !client.core.Sleep(client.contenders.closing, retry.LockRemovalInterval) {
+				l.transferRemoval(commit)
 				return
 			}
 		}
 	}()
 	return finished
+}
+
+// transferRemoval continues a removal in leaseClient, which would otherwise keep the key alive.
+func (l *Lock) transferRemoval(commit *clientcore.Commit) {
+	if l.leaseClient == nil || !l.leaseClient.contenders.addContender() {
+		return
+	}
+	successor := &Lock{session: l.leaseClient.NewSession(), prefix: l.prefix, key: l.key}
+	_ = successor.session.core.Restore(SessionState{Token: l.session.Token()}, nil) // The lease has given the session a store.
+	if commit != nil {
+		commit.SetSession(&successor.session.core)
+	}
+	successor.startRemoval(commit)
 }
 
 func (l *Lock) removeKey(ctx context.Context, commit *clientcore.Commit) error {
@@ -152,6 +171,7 @@ func (l *Lock) IfHeld() Condition { return IfVersion(l.key, l.version) }
 func (l *Lock) Unlock(ctx context.Context) (Token, error) {
 	contenders := &l.session.client.contenders
 	if !contenders.addContender() {
+		l.transferRemoval(nil)
 		return Token{}, ErrClosed
 	}
 	token, err := l.session.Delete(ctx, l.key)

@@ -34,9 +34,9 @@ static void destroy_contender(struct contender *contender) {
   free(contender);
 }
 
-struct contender *create_contender(rootcast_session *session, rootcast_bytes key) {
+struct contender *create_contender(rootcast_client *client, const rootcast_session *session, rootcast_bytes key) {
   pthread_mutex_lock(&state_mutex);
-  struct contender *contender = insert_contender(session->client, session->token, key);
+  struct contender *contender = insert_contender(client, session->token, key);
   pthread_mutex_unlock(&state_mutex);
   return contender;
 }

@@ -136,7 +136,7 @@ void interrupt_connections(const struct endpoint *endpoint);
 struct rootcast_client {
   atomic_bool is_closed;
   atomic_bool is_closing;      // set before is_closed, while contenders are drained
-  _Atomic int64_t resumed_ttl; // the longest of a lease that a session has resumed, or of another client's under a lock
+  _Atomic int64_t resumed_ttl; // the longest of a lease that a session has resumed
   // Guarded by state_mutex. removal_thread deletes abandoned contenders while is_removing, and is joinable in removal_process.
   pthread_t removal_thread;
   pid_t removal_process;
@@ -335,8 +335,8 @@ struct contender {
   struct sent_commit commit;
 };
 
-// Copies key. finish_contender or abandon_contender must follow.
-struct contender *create_contender(rootcast_session *session, rootcast_bytes key);
+// Copies key, which client deletes if it is abandoned. finish_contender or abandon_contender must follow.
+struct contender *create_contender(rootcast_client *client, const rootcast_session *session, rootcast_bytes key);
 // These give a contender without a key its key.
 void prepare_contender(struct contender *contender, rootcast_bytes prefix, uint64_t lease_id);
 rootcast_status enqueue_contender(struct call *call, struct contender *contender);
@@ -353,8 +353,7 @@ void join_removals(rootcast_client *client);
 
 // lease.c
 
-// Precedes a lock of client under lease, which outlives client if it is another client's.
-void record_lock_lease(rootcast_client *client, rootcast_lease *lease);
+rootcast_client *get_lease_client(const rootcast_lease *lease);
 // Must succeed before session sends lease_id, which a forced recovery or a bootstrap reuses.
 rootcast_status bind_lease_store(rootcast_session *session, uint64_t lease_id);
 

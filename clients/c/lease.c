@@ -45,16 +45,7 @@ static void record_lease(rootcast_session *session, uint64_t lease_id) {
     client->has_several_grant_stores = true;
 }
 
-static void raise_resumed_ttl(rootcast_client *client, int64_t ttl) {
-  if (ttl > client->resumed_ttl) client->resumed_ttl = ttl;
-}
-
-void record_lock_lease(rootcast_client *client, rootcast_lease *lease) {
-  if (lease->session->client == client) return;
-  pthread_mutex_lock(&state_mutex);
-  raise_resumed_ttl(client, lease->renewal.ttl);
-  pthread_mutex_unlock(&state_mutex);
-}
+rootcast_client *get_lease_client(const rootcast_lease *lease) { return lease->session->client; }
 
 static rootcast_status renew_lease(struct call *call, uint64_t id, struct renewal *renewal) {
   struct request request = {.call = call};
@@ -168,7 +159,7 @@ rootcast_status rootcast_resume_lease(rootcast_session *session, uint64_t lease_
   RETURN_IF_ERROR(bind_lease_store(session, lease_id));
   RETURN_IF_ERROR(renew_lease(&call, lease_id, &renewal));
   record_lease(session, lease_id);
-  raise_resumed_ttl(session->client, renewal.ttl);
+  if (renewal.ttl > session->client->resumed_ttl) session->client->resumed_ttl = renewal.ttl;
   return start_lease(session, lease_id, renewal, lease);
 }
 

@@ -13,7 +13,8 @@ struct lock_call {
 
 // Fails if the call can no longer return a held lock.
 static rootcast_status check_lock_call(const struct lock_call *lock_call) {
-  if (lock_call->call.session->client->is_closing) return set_error(ROOTCAST_CLOSED, "the client was closed");
+  if (lock_call->call.session->client->is_closing || (lock_call->lease && get_lease_client(lock_call->lease)->is_closing))
+    return set_error(ROOTCAST_CLOSED, "the client was closed");
   return rootcast_check_lease(lock_call->lease);
 }
 
@@ -112,10 +113,10 @@ rootcast_status rootcast_lock(rootcast_session *session, rootcast_bytes name, ro
   RETURN_IF_ERROR(start_call(&lock_call.call, session, &waiting));
   RETURN_IF_ERROR(check_key("lock name", name));
   RETURN_IF_ERROR(check_lock_call(&lock_call));
-  record_lock_lease(session->client, lease);
   char prefix[MAX_KEY_BYTES + 1];
   *(char *)mempcpy(prefix, name.data, name.size) = '/';
-  struct contender *contender = lock_call.contender = create_contender(session, (rootcast_bytes){0});
+  // The client that keeps the key alive deletes it, since it may outlive the session's.
+  struct contender *contender = lock_call.contender = create_contender(get_lease_client(lease), session, (rootcast_bytes){0});
   prepare_contender(contender, (rootcast_bytes){prefix, name.size + (name.data[name.size - 1] != '/')},
                     rootcast_get_lease_id(lease));
   rootcast_status status = enqueue_contender(&lock_call.call, contender);
@@ -136,7 +137,7 @@ rootcast_status rootcast_unlock(rootcast_session *session, const rootcast_held_l
   struct call call;
   RETURN_IF_ERROR(start_call(&call, session, options));
   RETURN_IF_ERROR(check_key("key", key));
-  struct contender *contender = create_contender(session, key);
+  struct contender *contender = create_contender(session->client, session, key);
   rootcast_status status = run_commit(&call, SINGLE_OPERATION(ROOTCAST_DELETE, .key = key), token, NULL);
   if (status == ROOTCAST_OK) {
     finish_contender(contender);

@@ -116,6 +116,9 @@ func (c *Commit) Release() {
 	}
 }
 
+// SetSession makes s, which may be another client's, send the further attempts.
+func (c *Commit) SetSession(s *Session) { c.session, c.retrier.client = s, s.Client }
+
 // IsUncertain reports whether an attempt without a reply may be in the log.
 func (c *Commit) IsUncertain() bool { return c.uncertainty != nil }
 
