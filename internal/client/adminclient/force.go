@@ -139,6 +139,7 @@ type memberReport struct {
 	rows []kv.MemberStatus // the members that it knows; nil if err is set
 	// brokerGeneration is 0 if the member has none.
 	brokerGeneration uint64
+	hasDenial        bool // the cluster file denies earlier certificates of its name
 	err              error
 }
 
@@ -166,7 +167,9 @@ func (c *Client) collectReports(ctx context.Context) []memberReport {
 		calls.Go(func() {
 			var status admin.MemberReport
 			err := c.callMember(ctx, member, admin.StatusRequest{}, decodeResult(&status))
-			reports[index] = memberReport{Member: member, rows: status.Members, brokerGeneration: status.BrokerGeneration, err: err}
+			reports[index] = memberReport{
+				Member: member, rows: status.Members, brokerGeneration: status.BrokerGeneration, hasDenial: c.cluster.HasDenial(member.Name), err: err,
+			}
 		})
 	}
 	calls.Wait()
@@ -187,13 +190,13 @@ func checkNoLeader(reports []memberReport, fileGeneration uint64) error {
 	return nil
 }
 
-// checkReports requires that no member knows a leader or runs an earlier release, and that a majority of the voters has answered.
+// checkReports requires that no member knows a leader or runs an earlier release, and that enough members have answered.
 func checkReports(reports []memberReport, fileGeneration uint64) error {
 	if err := checkNoLeader(reports, fileGeneration); err != nil {
 		return err
 	}
 	var failures []error
-	var voterCount, answerCount, nonVoterCount, successorCount int
+	var voterCount, answerCount int
 	for _, report := range reports {
 		if err := admin.CheckGenerationSupport(report.findRow(report.Name)); err != nil {
 			return fmt.Errorf("nothing changed: %w", err)
@@ -201,11 +204,6 @@ func checkReports(reports []memberReport, fileGeneration uint64) error {
 			voterCount++
 			if report.err == nil {
 				answerCount++
-			} else if isNonVoter, hasSilentPredecessor := classifySilentMember(report.Name, reports); isNonVoter {
-				nonVoterCount++
-				if hasSilentPredecessor {
-					successorCount++
-				}
 			}
 		}
 		// A spare that does not answer may have become a voter.
@@ -213,34 +211,60 @@ func checkReports(reports []memberReport, fileGeneration uint64) error {
 			failures = append(failures, errors.New("  member "+report.Name+": "+report.err.Error())) // A refusal is not retryable.
 		}
 	}
-	// The file lists a voter from before its promotion until after its removal. The answers that exclude one may come from old
-	// disks, so the silent members must also be no majority with it. A successor and its predecessor have one vote between them.
-	isMajority := voterCount-len(failures) > (voterCount-nonVoterCount)/2
-	if !isMajority || len(failures)-successorCount > (voterCount-successorCount)/2 {
+	knownVoterCount, pairCount := voterCount, 0
+	if newest := findNewestLog(reports); newest != nil {
+		knownVoterCount, pairCount = newest.countListedVoters(reports), newest.countSilentPairs(reports)
+	}
+	if voterCount-len(failures) <= (voterCount-pairCount)/2 {
 		return fmt.Errorf("nothing changed: %d of %d voters answer, by the roles in the cluster file, and a majority is required, "+
 			"plus one for each spare that does not answer; start the others, with empty data directories if need be\n%w", answerCount, voterCount, errors.Join(failures...))
+	}
+	// Invariant: the silent members are no majority of any membership that can have followed the newest log, which may be of any age.
+	// The file also lists pending and replaced members, so every silent one may hold one of only knownVoterCount votes.
+	// A pair has one vote, except that one pair at a time has two during its exchange.
+	if extraVoteCount := min(pairCount, 1); len(failures)-pairCount+extraVoteCount > (knownVoterCount+extraVoteCount)/2 {
+		return fmt.Errorf("nothing changed: the most recent log has only %d of the %d voters in the cluster file, so the members that do not answer "+
+			"may have replaced others, and be a majority; start them, with empty data directories if need be\n%w", knownVoterCount, voterCount, errors.Join(failures...))
 	}
 	return nil
 }
 
-// classifySilentMember reports whether all answering members with a log, of which there must be one, know that the member called name
-// is neither a voter nor a spare, and whether they also know it as the successor of a member that does not answer.
-func classifySilentMember(name string, reports []memberReport) (isNonVoter, hasSilentPredecessor bool) {
-	hasSilentPredecessor = true
+// findNewestLog returns the report of the member with the most recent log, or nil if none has a log.
+func findNewestLog(reports []memberReport) (newest *memberReport) {
+	var last kv.LogEnd
+	for index := range reports {
+		end := reports[index].findRow(reports[index].Name).LogEnd
+		if end.StoreID != "" && cmp.Or(cmp.Compare(end.Generation, last.Generation), cmp.Compare(end.Term, last.Term), cmp.Compare(end.Index, last.Index)) > 0 {
+			newest, last = &reports[index], end
+		}
+	}
+	return newest
+}
+
+// countListedVoters counts the members in reports that r knows as voters. An outgoing voter has passed its vote on.
+func (r *memberReport) countListedVoters(reports []memberReport) (count int) {
 	for _, report := range reports {
-		if report.findRow(report.Name).LogEnd.StoreID == "" {
-			continue
+		if row := r.findRow(report.Name); row.IsVoter && !row.IsSpare {
+			count++
 		}
-		row := report.findRow(name)
-		if row.IsVoter || row.IsSpare {
-			return false, false
-		}
-		isNonVoter = true
-		hasSilentPredecessor = hasSilentPredecessor && slices.ContainsFunc(reports, func(other memberReport) bool {
-			return other.Name == row.Predecessor && other.err != nil
+	}
+	return count
+}
+
+// countSilentPairs counts the pending replacements that r knows, in which neither the voter nor its successor answers.
+// The record says nothing about a later machine of either name, so a name with a denial forms no pair.
+func (r *memberReport) countSilentPairs(reports []memberReport) (count int) {
+	isSilent := func(name string) bool {
+		return slices.ContainsFunc(reports, func(report memberReport) bool {
+			return report.Name == name && report.err != nil && !report.IsLearner && !report.hasDenial
 		})
 	}
-	return isNonVoter, hasSilentPredecessor
+	for _, row := range r.rows {
+		if !row.IsVoter && r.findRow(row.Predecessor).IsVoter && isSilent(row.Name) && isSilent(row.Predecessor) {
+			count++
+		}
+	}
+	return count
 }
 
 // newLeaderError refuses a forced recovery beside leader, whose store may be the newer one even if other members hold another.

@@ -13,7 +13,7 @@ import (
 
 func buildRow(name, role, store string, index uint64) kv.MemberStatus {
 	return kv.MemberStatus{
-		Name: name, Role: role, SupportedFeatureLevel: uint32(statemachine.NewestLevel),
+		Name: name, Role: role, IsVoter: true, SupportedFeatureLevel: uint32(statemachine.NewestLevel),
 		LogEnd: kv.LogEnd{StoreID: store, OriginStoreID: store, Term: min(index, 1) * 2, Index: index},
 	}
 }
@@ -24,7 +24,7 @@ func buildReport(rows ...kv.MemberStatus) memberReport {
 }
 
 func TestForceRecoverRefusesLeaderThatAnyMemberReports(t *testing.T) {
-	isolated := buildReport(buildRow("kv1", kv.RoleFollower, "a", 5))
+	isolated := buildReport(buildRow("kv1", kv.RoleFollower, "a", 5), buildRow("kv2", kv.RoleUnreachable, "", 0), buildRow("kv3", kv.RoleUnreachable, "", 0))
 	absent := memberReport{Member: config.Member{Name: "kv3"}, err: errors.New("connection refused")}
 	follower := buildRow("kv2", kv.RoleFollower, "a", 5)
 	if err := checkReports([]memberReport{isolated, buildReport(follower), absent}, 0); err != nil {
@@ -73,8 +73,13 @@ func TestForceRecoverDiscountsSilentNonVoters(t *testing.T) {
 		voters, running, silent string
 		isAccepted              bool
 	}{
-		{"a b c", "b c", "a d", true},
-		{"a", "a", "b", true},
+		{"a b c", "b c", "a d<a", true},
+		{"a b c", "a b c", "d", true},
+		{"a b c", "b c d<a", "a", true},
+		{"a", "a b", "", true},
+		{"a b c", "b c", "a d", false},
+		{"a b c", "a b", "c d<a", false},
+		{"a", "a", "b", false},
 		{"a b c d e", "c d e", "a b f<a g<b", true},
 		{"a b c d", "b c", "a d", false},
 		{"a b c", "c", "a b d<a", false},

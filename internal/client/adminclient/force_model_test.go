@@ -1,0 +1,204 @@
+package adminclient
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+	"testing"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/node/config"
+)
+
+const modelNames = "abcdefg"
+
+// modelRole is one of the letters v (voter), o (outgoing voter), s (spare) and l (learner), or 0 for an absent name.
+type modelRole = byte
+
+type modelMembership struct {
+	roles        [len(modelNames)]modelRole
+	predecessors [len(modelNames)]byte // a name, or 0
+}
+
+// modelState is a store and its cluster file. Each command lists a member before the store has it, and may be interrupted before its last edit.
+type modelState struct {
+	modelMembership
+	fileRoles [len(modelNames)]modelRole
+	isDenied  [len(modelNames)]bool
+	// isReusable marks a withdrawn learner. The invariant assumes that no former voter's name is pending again.
+	isReusable [len(modelNames)]bool
+	// remainingCount bounds the additions, the removals and the failures of voters beside a spare.
+	remainingCount int
+}
+
+// removeMember mirrors membership.Set.RemoveMember.
+func (s *modelState) removeMember(index int) {
+	if successor := slices.Index(s.predecessors[:], modelNames[index]); successor >= 0 && s.roles[index] != 'v' {
+		s.predecessors[successor] = 0
+		if s.roles[index] == 's' {
+			s.roles[successor] = 's'
+		}
+	}
+	s.roles[index], s.predecessors[index] = 0, 0
+}
+
+// listNextStates returns the results of each step of the leader, and of each command.
+func (s modelState) listNextStates() (states []modelState) {
+	addState := func(cost int, change func(next *modelState)) {
+		if next := s; cost <= s.remainingCount {
+			next.remainingCount -= cost
+			change(&next)
+			states = append(states, next)
+		}
+	}
+	if outgoing := slices.Index(s.roles[:], 'o'); outgoing >= 0 {
+		if successor := slices.Index(s.predecessors[:], modelNames[outgoing]); successor >= 0 && s.roles[successor] == 'v' {
+			addState(0, func(next *modelState) { next.removeMember(outgoing) })
+		} else {
+			addState(0, func(next *modelState) { next.roles[outgoing] = 's' })
+		}
+		return states
+	}
+	for index, role := range s.roles {
+		predecessor := slices.Index([]byte(modelNames), s.predecessors[index])
+		switch {
+		case role == 0 && s.fileRoles[index] != 0: // The operator repeats "member replace".
+			addState(0, func(next *modelState) { next.fileRoles[index], next.isDenied[index] = 0, true })
+		case role == 0 && (s.isReusable[index] || index == s.findUnusedName()):
+			addState(1, func(next *modelState) { next.roles[index], next.fileRoles[index] = 'l', 'v' })
+			addState(1, func(next *modelState) { next.roles[index], next.fileRoles[index] = 's', 's' })
+		case role == 'l' && (predecessor < 0 || s.roles[predecessor] == 0):
+			addState(0, func(next *modelState) { next.roles[index], next.predecessors[index] = 'v', 0 })
+		case predecessor >= 0 && s.roles[predecessor] == 'v':
+			addState(0, func(next *modelState) { next.roles[index], next.roles[predecessor] = 'v', 'o' })
+		case predecessor >= 0 && s.roles[predecessor] == 's':
+			addState(0, func(next *modelState) { next.removeMember(predecessor) })
+		}
+		// "member remove --deny", with a file in which every voter has its vote.
+		if role != 0 && (role != 'v' || s.countVotes(^uint(0)) > 1 && s.fileRoles == s.getFileRoles()) {
+			addState(1, func(next *modelState) {
+				next.removeMember(index)
+				next.fileRoles[index], next.isDenied[index], next.isReusable[index] = 0, true, role == 'l'
+			})
+		}
+		for voter, voterRole := range s.roles {
+			if voterRole != 'v' || role != 'l' && role != 's' || predecessor >= 0 {
+				continue
+			}
+			if !slices.Contains(s.predecessors[:], modelNames[voter]) { // "member replace"
+				addState(0, func(next *modelState) { next.predecessors[index] = modelNames[voter] })
+			}
+			if role == 's' && s.countVotes(^uint(0)) >= 3 { // The voter fails.
+				addState(1, func(next *modelState) { next.roles[index], next.roles[voter] = 'v', 'o' })
+			}
+		}
+	}
+	return states
+}
+
+// getFileRoles returns the roles of a cluster file that is up to date.
+func (s modelState) getFileRoles() [len(modelNames)]modelRole {
+	for index, role := range s.roles {
+		if role == 'l' {
+			s.roles[index] = 'v'
+		}
+	}
+	return s.roles
+}
+
+func (s modelState) findUnusedName() int {
+	for index, role := range s.fileRoles {
+		if role == 0 && !s.isDenied[index] {
+			return index
+		}
+	}
+	return -1
+}
+
+// countVotes counts the voters among the names whose bits are set in mask.
+func (s modelState) countVotes(mask uint) (count int) {
+	for index, role := range s.roles {
+		if mask>>index&1 != 0 && (role == 'v' || role == 'o') {
+			count++
+		}
+	}
+	return count
+}
+
+// findLogHolders returns the mask of the members of past that can still answer. A denied machine cannot.
+func (s modelState) findLogHolders(past modelState) (mask uint) {
+	for index, role := range past.roles {
+		if role != 0 && s.fileRoles[index] != 0 && s.isDenied[index] == past.isDenied[index] {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
+
+// buildReports returns the answers if the newest log of an answering member has the membership of s.
+func (s modelState) buildReports(silentMask uint, silenceErr error) (reports []memberReport) {
+	var rows []kv.MemberStatus
+	for index, role := range s.roles {
+		row := buildRow(modelNames[index:index+1], kv.RoleRecovering, "1", 5)
+		row.IsVoter, row.IsSpare = role == 'v' || role == 'o', role == 's' || role == 'o'
+		if name := s.predecessors[index]; name != 0 {
+			row.Predecessor = string(name)
+		}
+		rows = append(rows, row)
+	}
+	for index, role := range s.fileRoles {
+		report := memberReport{Member: config.Member{Name: rows[index].Name, IsLearner: role == 's', IsSpare: role == 's'}, rows: rows, hasDenial: s.isDenied[index]}
+		if silentMask>>index&1 != 0 {
+			report.rows, report.err = nil, silenceErr
+		}
+		if role != 0 {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+// visitReachableStates calls visit for start and for every state that can follow it.
+func visitReachableStates(start modelState, visit func(modelState)) {
+	isVisited := map[modelState]bool{start: true}
+	for queue := []modelState{start}; len(queue) > 0; queue = queue[1:] {
+		visit(queue[0])
+		for _, next := range queue[0].listNextStates() {
+			if !isVisited[next] {
+				isVisited[next], queue = true, append(queue, next)
+			}
+		}
+	}
+}
+
+// TestForceRecoverRefusesBesideSilentMajority enumerates all histories, all ages of the newest log, and all smallest silent majorities.
+func TestForceRecoverRefusesBesideSilentMajority(t *testing.T) {
+	t.Parallel()
+	type observation struct {
+		state      modelState // with the log's membership
+		silentMask uint
+	}
+	silenceErr, isChecked := errors.New("connection refused"), map[observation]bool{}
+	for voterCount, changeCount := range map[int]int{1: 3, 2: 3, 3: 3, 4: 2, 5: 2} {
+		start := modelState{remainingCount: changeCount}
+		for index := range voterCount {
+			start.roles[index], start.fileRoles[index] = 'v', 'v'
+		}
+		visitReachableStates(start, func(past modelState) {
+			visitReachableStates(past, func(current modelState) {
+				quorum, holderMask := current.countVotes(^uint(0))/2+1, current.findLogHolders(past)
+				observed := modelState{modelMembership: past.modelMembership, fileRoles: current.fileRoles, isDenied: current.isDenied}
+				for silentMask := range uint(1) << len(modelNames) {
+					if bits.OnesCount(silentMask) != quorum || current.countVotes(silentMask) != quorum || holderMask&^silentMask == 0 || isChecked[observation{observed, silentMask}] {
+						continue
+					}
+					isChecked[observation{observed, silentMask}] = true
+					if checkReports(observed.buildReports(silentMask, silenceErr), 0) == nil {
+						t.Fatalf("accepted with log %q, store %q, file %q and silent mask %07b", past.modelMembership, current.modelMembership, current.fileRoles, silentMask)
+					}
+				}
+			})
+		})
+	}
+	t.Logf("checked %d cases", len(isChecked))
+}
