@@ -92,9 +92,6 @@ func (f *forceAttempt) hasGainedVoter(status kv.Status) bool {
 // It stops at an unknown outcome, because two members must never create a store with the same ID.
 func (c *Client) requestForce(ctx context.Context, selectedStore kv.StoreID) (*forceAttempt, error) {
 	reports := c.collectReports(ctx)
-	if err := checkReports(reports, c.cluster.StoreGeneration); err != nil {
-		return nil, err
-	}
 	selection := rejoin.Selection{Store: selectedStore, Generation: c.cluster.StoreGeneration}
 	// A broker or this client may have followed any store, so its generation selects no log.
 	followedGeneration := c.roster.current.Load().GetMinGeneration()
@@ -102,7 +99,7 @@ func (c *Client) requestForce(ctx context.Context, selectedStore kv.StoreID) (*f
 		selection.Generation = max(selection.Generation, report.findRow(report.Name).CurrentGeneration)
 		followedGeneration = max(followedGeneration, report.brokerGeneration)
 	}
-	if err := checkSelection(selection, reports); err != nil {
+	if err := checkReports(reports, c.cluster.StoreGeneration, selection); err != nil {
 		return nil, err
 	}
 	request := admin.ForceRequest{
@@ -190,8 +187,8 @@ func checkNoLeader(reports []memberReport, fileGeneration uint64) error {
 	return nil
 }
 
-// checkReports requires that no member knows a leader or runs an earlier release, and that enough members have answered.
-func checkReports(reports []memberReport, fileGeneration uint64) error {
+// checkReports requires that no member knows a leader or runs an earlier release, that enough members have answered, and that selection singles out a store.
+func checkReports(reports []memberReport, fileGeneration uint64, selection rejoin.Selection) error {
 	if err := checkNoLeader(reports, fileGeneration); err != nil {
 		return err
 	}
@@ -212,12 +209,14 @@ func checkReports(reports []memberReport, fileGeneration uint64) error {
 		}
 	}
 	knownVoterCount, pairCount := voterCount, 0
-	if newest := findNewestLog(reports); newest != nil {
+	if newest := findNewestLog(selection, reports); newest != nil {
 		knownVoterCount, pairCount = newest.countListedVoters(reports), newest.countSilentPairs(reports)
 	}
 	if voterCount-len(failures) <= (voterCount-pairCount)/2 {
 		return fmt.Errorf("nothing changed: %d of %d voters answer, by the roles in the cluster file, and a majority is required, "+
 			"plus one for each spare that does not answer; start the others, with empty data directories if need be\n%w", answerCount, voterCount, errors.Join(failures...))
+	} else if err := checkSelection(selection, reports); err != nil {
+		return err
 	}
 	// Invariant: the silent members are no majority of any membership that can have followed the newest log, which may be of any age.
 	// The file also lists pending and replaced members, so every silent one may hold one of only knownVoterCount votes.
@@ -229,13 +228,13 @@ func checkReports(reports []memberReport, fileGeneration uint64) error {
 	return nil
 }
 
-// findNewestLog returns the report of the member with the most recent log, or nil if none has a log.
-func findNewestLog(reports []memberReport) (newest *memberReport) {
-	var last kv.LogEnd
+// findNewestLog returns the report of the member with the most recent log that selection includes, or nil.
+func findNewestLog(selection rejoin.Selection, reports []memberReport) (newest *memberReport) {
+	var last rejoin.Position
 	for index := range reports {
-		end := reports[index].findRow(reports[index].Name).LogEnd
-		if end.StoreID != "" && cmp.Or(cmp.Compare(end.Generation, last.Generation), cmp.Compare(end.Term, last.Term), cmp.Compare(end.Index, last.Index)) > 0 {
-			newest, last = &reports[index], end
+		own := admin.DescribeLog(reports[index].findRow(reports[index].Name))
+		if selection.Includes(own) && own.Last.Compare(last) > 0 {
+			newest, last = &reports[index], own.Last
 		}
 	}
 	return newest

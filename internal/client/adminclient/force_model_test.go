@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/node/config"
 )
@@ -193,7 +194,7 @@ func TestForceRecoverRefusesBesideSilentMajority(t *testing.T) {
 						continue
 					}
 					isChecked[observation{observed, silentMask}] = true
-					if checkReports(observed.buildReports(silentMask, silenceErr), 0) == nil {
+					if checkReports(observed.buildReports(silentMask, silenceErr), 0, rejoin.Selection{}) == nil {
 						t.Fatalf("accepted with log %q, store %q, file %q and silent mask %07b", past.modelMembership, current.modelMembership, current.fileRoles, silentMask)
 					}
 				}

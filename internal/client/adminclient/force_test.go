@@ -27,10 +27,10 @@ func TestForceRecoverRefusesLeaderThatAnyMemberReports(t *testing.T) {
 	isolated := buildReport(buildRow("kv1", kv.RoleFollower, "a", 5), buildRow("kv2", kv.RoleUnreachable, "", 0), buildRow("kv3", kv.RoleUnreachable, "", 0))
 	absent := memberReport{Member: config.Member{Name: "kv3"}, err: errors.New("connection refused")}
 	follower := buildRow("kv2", kv.RoleFollower, "a", 5)
-	if err := checkReports([]memberReport{isolated, buildReport(follower), absent}, 0); err != nil {
+	if err := checkReports([]memberReport{isolated, buildReport(follower), absent}, 0, rejoin.Selection{}); err != nil {
 		t.Errorf("without a leader, the error is %v", err)
 	}
-	err := checkReports([]memberReport{isolated, buildReport(follower, buildRow("kv3", kv.RoleLeader, "a", 5)), absent}, 0)
+	err := checkReports([]memberReport{isolated, buildReport(follower, buildRow("kv3", kv.RoleLeader, "a", 5)), absent}, 0, rejoin.Selection{})
 	if err == nil || !strings.Contains(err.Error(), `"kv3" is its leader`) {
 		t.Errorf("error is %v, expected one that names the leader", err)
 	}
@@ -101,7 +101,7 @@ func TestForceRecoverDiscountsSilentNonVoters(t *testing.T) {
 			}
 			reports = append(reports, report)
 		}
-		if err := checkReports(reports, 0); (err == nil) != test.isAccepted {
+		if err := checkReports(reports, 0, rejoin.Selection{}); (err == nil) != test.isAccepted {
 			t.Errorf("%+v: error is %v", test, err)
 		}
 	}
