@@ -115,7 +115,12 @@ func readBackupFile(path, activity string, progress io.Writer, read func(*backup
 		return err
 	}
 	defer file.Close()
-	reader, err := openBackup(file, activity, progress)
+	return readBackup(file, path, activity, progress, read)
+}
+
+// readBackup calls read with the backup in input, which its errors call path.
+func readBackup(input io.Reader, path, activity string, progress io.Writer, read func(*backup.Reader) error) error {
+	reader, err := openBackup(input, activity, progress)
 	if err == nil {
 		err = read(reader)
 	}

@@ -3,6 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -28,14 +31,23 @@ Open barrier rounds are aborted.`,
 		Args:    requireArguments(1, 1),
 	}
 	configureAdminCommand(command, defaultBackupTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
+		file, err := os.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		input := io.Reader(file)
 		// A denial is permanent, so a corrupt backup must not cause one.
 		if len(stoppedNames) > 0 {
-			if err := readBackupFile(arguments[0], "Checking", command.ErrOrStderr(), (*backup.Reader).VerifyChecksums); err != nil {
+			verified, err := verifyAndRewindBackup(file, command.ErrOrStderr())
+			if err != nil {
 				return err
 			}
+			defer verified.Close()
+			input = verified
 		}
 		var refusal error // It is not about the file.
-		err := readBackupFile(arguments[0], "Restoring", command.ErrOrStderr(), func(reader *backup.Reader) error {
+		err = readBackup(input, arguments[0], "Restoring", command.ErrOrStderr(), func(reader *backup.Reader) error {
 			if refusal = excludeOmittedMembers(ctx, command, admin, stoppedNames); refusal != nil {
 				return refusal
 			}
@@ -56,4 +68,27 @@ Open barrier rounds are aborted.`,
 	})
 	addStoppedFlag(command, &stoppedNames)
 	return command
+}
+
+// verifyAndRewindBackup verifies the checksums in file, and returns file at its start or, for a pipe, an unlinked temporary copy. The caller closes the result.
+func verifyAndRewindBackup(file *os.File, progress io.Writer) (*os.File, error) {
+	input, rewound := io.Reader(file), file
+	_, err := file.Seek(0, io.SeekStart)
+	if err != nil {
+		if rewound, err = os.CreateTemp("", "rootcast-restore-"); err != nil {
+			return nil, fmt.Errorf("--stopped reads backup %q twice, so a pipe needs a copy in $TMPDIR: %w", file.Name(), err)
+		}
+		input, err = io.TeeReader(file, rewound), os.Remove(rewound.Name())
+	}
+	if err == nil {
+		err = readBackup(input, file.Name(), "Checking", progress, (*backup.Reader).VerifyChecksums)
+	}
+	if err == nil {
+		_, err = rewound.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		rewound.Close()
+		return nil, err
+	}
+	return rewound, nil
 }
