@@ -3,6 +3,7 @@ package member
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,7 +100,11 @@ func TestSuccessorBecomesSpareIfSpareHasTakenTheVote(t *testing.T) {
 				c.removeMember(old)
 				c.world.Run(3 * time.Second)
 			}
+			if progress, err := requestChange(c.waitForLeader(), newReplaceRequest(old.name, "n1")); err != nil || !strings.Contains(progress.Waiting, "catch up") {
+				t.Errorf("before n1 has run, the request returned %+v and %v, expected a wait for n1", progress, err)
+			}
 			c.startEmptyMember("n1").waitForMembers(old.name, 3, "n1")
+			c.requireNoError(completeChange(c, newReplaceRequest(old.name, "n1")))
 		})
 	}
 }

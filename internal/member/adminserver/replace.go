@@ -33,6 +33,10 @@ func (s *changeStep) replaceMember(request admin.ReplaceRequest) (string, error)
 	case conflict.RaftID != 0:
 		return "", s.newReplacementRefusal(conflict)
 	case old.RaftID == 0 && successor.PredecessorID == 0:
+		// A successor that gets no vote may have its role before it has run.
+		if !successor.IsVoter && !s.isCaughtUp(successor) {
+			return s.describeCatchUp(successor), nil
+		}
 		return s.pollDurableCommit(request.OldName), nil
 	case successor.RaftID == 0:
 		return s.addLearner(membership.Member{Name: request.Name, Address: request.Address, PredecessorID: predecessorID})
