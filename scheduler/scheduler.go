@@ -39,12 +39,12 @@ func NewClient(clusterFile, credentialsFile string) (*Client, error) {
 // StartJob creates the job's grant and quota at one version. They are usable on every broker when it returns.
 // It fails with client.ErrConditionFailed if another user's job within the prefix has not ended.
 func (c *Client) StartJob(ctx context.Context, job Job) (client.Token, error) {
-	return c.members.ChangeJob(ctx, kv.PolicyChange{Kind: kv.ChangeStartJob, Prefix: []byte(job.Prefix), User: job.User, Bytes: job.QuotaBytes})
+	return c.members.ChangePolicy(ctx, kv.PolicyChange{Kind: kv.ChangeStartJob, Prefix: []byte(job.Prefix), User: job.User, Bytes: job.QuotaBytes})
 }
 
 // EndJob removes the keys, barriers, grants and quotas under prefix at one version, and the leases whose keys are all under it.
 func (c *Client) EndJob(ctx context.Context, prefix string) (client.Token, error) {
-	return c.members.ChangeJob(ctx, kv.PolicyChange{Kind: kv.ChangeEndJob, Prefix: []byte(prefix)})
+	return c.members.ChangePolicy(ctx, kv.PolicyChange{Kind: kv.ChangeEndJob, Prefix: []byte(prefix)})
 }
 
 // ListJobs returns a job for each read-write grant below the credentials' prefix, in order of user and then prefix.

@@ -65,7 +65,7 @@ func configureJobCommand(command *cobra.Command, buildChange func() (kv.PolicyCh
 			return err
 		}
 		change.Prefix = []byte(arguments[0])
-		token, err := members.ChangeJob(ctx, change)
+		token, err := members.ChangePolicy(ctx, change)
 		if err != nil {
 			return err
 		}

@@ -67,6 +67,28 @@ func TestStalledMemberDelaysNoRead(t *testing.T) {
 	}
 }
 
+func TestStalledMemberDelaysNoPolicyChange(t *testing.T) {
+	t.Parallel()
+	for name, sendChange := range map[string]func(context.Context, *Client) (kv.Token, error){
+		"grant": func(ctx context.Context, c *Client) (kv.Token, error) {
+			return c.ChangePolicy(ctx, kv.PolicyChange{Kind: kv.ChangeGrantWrite, User: 1000, Prefix: []byte("job/1/")})
+		},
+		"job end": func(ctx context.Context, c *Client) (kv.Token, error) {
+			return c.ChangePolicy(ctx, kv.PolicyChange{Kind: kv.ChangeEndJob, Prefix: []byte("job/1/")})
+		},
+		"delete-everything": func(ctx context.Context, c *Client) (kv.Token, error) { return c.DeleteEverything(ctx, "1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if _, err := sendChange(ctx, startFakeMembers(t, stallRequest, confirmRequest)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 func TestRestoreCommitNeedsOnlyMajority(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {

@@ -12,26 +12,29 @@ import (
 	"holloway.example/rootcast/internal/platform/poll"
 )
 
-// jobReplyTimeout is the time after which the change of a job goes to the next member.
-const jobReplyTimeout = 5 * time.Second
-
-// ChangeJob starts or ends a job, at most once. It repeats an attempt whose outcome is unknown until ctx ends.
-func (c *Client) ChangeJob(ctx context.Context, change kv.PolicyChange) (kv.Token, error) {
-	if err := change.Validate(); err != nil {
-		return kv.Token{}, err
+// ChangePolicy applies changes together and at most once, and returns the token of the first snapshot that has them.
+// It repeats an attempt whose outcome is unknown until ctx ends. The start or the end of a job must be the only change.
+func (c *Client) ChangePolicy(ctx context.Context, changes ...kv.PolicyChange) (kv.Token, error) {
+	if len(changes) == 0 {
+		return kv.Token{}, kv.Errorf(kv.CodeInvalidArgument, "changes is empty: expected at least one")
+	}
+	for _, change := range changes {
+		if err := change.Validate(); err != nil {
+			return kv.Token{}, err
+		}
 	}
 	bounded, preparation := *c, timedPreparation{startTime: time.Now()}
-	bounded.replyTimeout = jobReplyTimeout
+	bounded.replyTimeout = changeReplyTimeout
 	for {
 		id, err := bounded.prepareChange(ctx, preparation)
 		if err == nil {
-			request := admin.ChangePolicyRequest{Changes: []kv.PolicyChange{change}, ID: id}
+			request := admin.ChangePolicyRequest{Changes: changes, ID: id}
 			return bounded.resolveChange(ctx, request)
 		} else if !errors.Is(err, kv.ErrOutcomeUnknown) {
 			return kv.Token{}, err
 		}
 		if !poll.Sleep(ctx, retryInterval) {
-			return kv.Token{}, kv.Errorf(kv.CodeUnavailable, "no member executed %s before the timeout", change)
+			return kv.Token{}, kv.Errorf(kv.CodeUnavailable, "no member executed %s before the timeout", changes[0])
 		}
 	}
 }

@@ -7,17 +7,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 )
 
-// ChangePolicy applies changes together, and returns the token of the first snapshot that has them.
-func (c *Client) ChangePolicy(ctx context.Context, changes ...kv.PolicyChange) (kv.Token, error) {
-	return c.sendPolicyChanges(ctx, admin.ChangePolicyRequest{Changes: changes})
-}
-
 func (c *Client) sendPolicyChanges(ctx context.Context, request admin.ChangePolicyRequest) (token kv.Token, err error) {
-	for _, change := range request.Changes {
-		if err := change.Validate(); err != nil {
-			return token, err
-		}
-	}
 	err = c.callLeader(ctx, request, decodeResult(&token))
 	return token, err
 }
@@ -34,6 +24,10 @@ func (c *Client) ReadPolicy(ctx context.Context) (report admin.PolicyReport, err
 
 // DeleteEverything deletes all keys in one commit, if the members have the store storeID.
 func (c *Client) DeleteEverything(ctx context.Context, storeID string) (token kv.Token, err error) {
+	// The deletion cannot be repeated, so a read first leaves any stalled member.
+	if err := c.callLeader(ctx, admin.RosterRequest{}, nil); err != nil {
+		return token, err
+	}
 	err = c.callLeader(ctx, admin.DeleteEverythingRequest{StoreID: storeID}, decodeResult(&token))
 	return token, err
 }
