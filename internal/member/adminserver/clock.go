@@ -28,14 +28,21 @@ func (s *Server) TickWallClock() {
 }
 
 // findVoterWithBetterClock returns a follower whose clock differs from the leader's and outranks it, or "". All members rank alike, so no handover is undone.
-// A clock ranks by whether it accepts its member's certificate, then by the number of members that agree with it, and then by its time, since the later one accepts newer certificates.
+// A clock ranks by whether certificates are valid by it, then by the number of members that agree with it, and then by its time, since the later one accepts newer certificates.
 func findVoterWithBetterClock(members []kv.MemberStatus, leaderName string) (name string) {
 	areClose := func(a, b kv.MemberStatus) bool {
 		return time.Unix(a.UnixTime, 0).Sub(time.Unix(b.UnixTime, 0)).Abs() <= maxClockDifference
 	}
+	// The newest certificate of any member has been issued, so a clock before its start is wrong.
+	var latestStart int64
+	for _, member := range members {
+		if member.Credentials != nil {
+			latestStart = max(latestStart, member.Credentials.CertificateStart.Unix())
+		}
+	}
 	rankClock := func(member kv.MemberStatus) []int64 {
 		var validity, closeCount int64
-		if member.Credentials == nil || member.UnixTime < member.Credentials.GetEarliest().Unix() {
+		if member.UnixTime >= latestStart && (member.Credentials == nil || member.UnixTime < member.Credentials.GetEarliest().Unix()) {
 			validity = 1
 		}
 		for _, other := range members {

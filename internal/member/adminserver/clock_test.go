@@ -10,7 +10,7 @@ import (
 
 func TestLeaderHandsOverOnlyToBetterClock(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
-	expiry := &kv.Expiry{Certificate: now.AddDate(1, 0, 0), Authority: now.AddDate(1, 0, 0)}
+	expiry := &kv.Expiry{CertificateStart: now.AddDate(0, 0, -10), Certificate: now.AddDate(1, 0, 0), Authority: now.AddDate(1, 0, 0)}
 	// The first member leads.
 	for _, test := range []struct {
 		offsetDays []int
@@ -24,6 +24,8 @@ func TestLeaderHandsOverOnlyToBetterClock(t *testing.T) {
 		{[]int{0, -5}, ""},
 		{[]int{400, 0}, "1"},
 		{[]int{0, 400, 400}, ""},
+		{[]int{0, -20, -20}, ""},
+		{[]int{-20, -20, 0}, "2"},
 	} {
 		var members []kv.MemberStatus
 		for index, days := range test.offsetDays {

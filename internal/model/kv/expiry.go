@@ -8,6 +8,8 @@ type Expiry struct {
 	Name string `json:"name"`
 	// Generation is the number by which denials tell the certificate from earlier ones of its name.
 	Generation uint32 `json:"generation,omitempty"`
+	// CertificateStart is when the node's certificate becomes valid. Release 0.9.0 omits it.
+	CertificateStart time.Time `json:"certificate_start,omitzero"`
 	// Certificate and Authority are when the node's certificate and its issuer's expire.
 	Certificate time.Time `json:"certificate_expiry"`
 	Authority   time.Time `json:"ca_expiry"`

@@ -129,8 +129,8 @@ func (c *Credentials) GetMemberAddress() string {
 func (c *Credentials) GetExpiry() kv.Expiry {
 	issuer := c.file.certificates[1]
 	return kv.Expiry{
-		Name: c.Identity.Name, Generation: c.Generation, Certificate: c.file.certificates[0].NotAfter, Authority: issuer.NotAfter,
-		AuthorityName: issuer.Subject.CommonName, TrustedAuthorityCount: len(c.file.certificates) - 1,
+		Name: c.Identity.Name, Generation: c.Generation, CertificateStart: c.file.certificates[0].NotBefore, Certificate: c.file.certificates[0].NotAfter,
+		Authority: issuer.NotAfter, AuthorityName: issuer.Subject.CommonName, TrustedAuthorityCount: len(c.file.certificates) - 1,
 	}
 }
 
