@@ -10,7 +10,6 @@ import (
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
-	"holloway.example/rootcast/internal/platform/event"
 )
 
 func TestExpiryIsRetryableWhileAnEarlierParentMayHaveThePin(t *testing.T) {
@@ -65,14 +64,6 @@ func TestReadOfOverwrittenValueTakesOnlyATransientPin(t *testing.T) {
 	if err != nil || len(member.pinUsers) != 1 {
 		t.Errorf("a later Pin returned %v and took pins of the users %v, expected no error and one pin", err, member.pinUsers)
 	}
-}
-
-func TestPinForGrandchildOfRelease3IsRefused(t *testing.T) {
-	w, member, _ := startGrantedChain(t, broker.Config{})
-	version := member.write("shared/a", "secret")
-	child := w.dial("relay", event.Peer{Role: event.RoleBroker, Name: "child"})
-	child.conn.Send(child.codec.AppendFrame(nil, wire.OldestRevision, &wire.Hello{Protocol: wire.ProtocolVersion}))
-	_ = child.expectError(child.send(&wire.Pin{Timeout: testTimeout, Version: version, User: kv.UnmappedUser}), kv.CodeInvalidArgument)
 }
 
 func (c *testClient) pinVersion(version uint64) error {

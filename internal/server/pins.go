@@ -112,10 +112,6 @@ func (t *treeReader) servePin(r *Request, message *wire.Pin) {
 	c, pin := r.connection, *message
 	if !c.isBroker() {
 		pin.User = 0
-	} else if pin.User == kv.UnmappedUser {
-		// A relay of release 0.8.0 names this user for a child of 0.3.0, which would show the snapshot to later users of a prefix.
-		r.Fail(wire.NewOldReleaseError("a broker below the child"))
-		return
 	}
 	pin.User = cmp.Or(r.GetRestrictedUser(), pin.User)
 	if !pin.IsTransient && !pin.IsReleased {
