@@ -187,11 +187,7 @@ func (s *Sharer) renewSilentPins(peer *peernet.Peer, state *peerPins) {
 	if silence <= interval || silence >= MaxSilentPinDuration || !slices.Contains(s.Network.Peers, peer) {
 		return
 	}
-	held := slices.Clone(state.reported)
-	for index, pin := range held {
-		held[index].RequestedFor, held[index].IsReleased = wire.PinDuration, pin.IsReleased || pin.RequestedFor == 0
-	}
-	s.History.ExtendPins(held, s.Loop.Now())
+	s.History.ExtendSilentMemberPins(state.reported, s.Loop.Now())
 	state.renewalTimer.Reset(interval)
 }
 

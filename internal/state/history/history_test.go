@@ -229,6 +229,30 @@ func TestTransientPinsDisplaceNoOtherPin(t *testing.T) {
 	statetest.RequireEqual(t, "pin count after PinDuration", len(history.pins), 0)
 }
 
+func TestOrphanedPinsAreEvictedFirst(t *testing.T) {
+	d, history := newDriver(), New(Limits{WindowBytes: 1, PinCount: 4})
+	var reported []PinStatus
+	addVersion := func(now time.Duration) PinStatus {
+		update := d.applyOperations(buildAdd("counter", 1))
+		history.Add(update, now)
+		return PinStatus{Version: update.Version, RequestedFor: wire.PinDuration}
+	}
+	for range 4 {
+		reported = append(reported, addVersion(0))
+		history.AdoptPins(history.ExtendPins(reported, 0), 0)
+	}
+	now := wire.PinDuration
+	history.ExtendSilentMemberPins(reported, now-time.Second)
+	_, err := history.PinTransiently(addVersion(now).Version, now)
+	statetest.RequireEqual(t, "code of PinTransiently", kv.CodeOf(err), kv.CodeOK)
+	history.AdoptPins(history.ExtendPins([]PinStatus{addVersion(now)}, now), now)
+	addVersion(now)
+	history.Expire(now)
+	for index, expected := range []bool{false, false, true, true, true, true} {
+		statetest.RequireEqual(t, fmt.Sprintf("version %d is retained", index+1), isRetained(history, uint64(index+1)), expected)
+	}
+}
+
 func TestUserCannotEvictThePinsOfOthers(t *testing.T) {
 	const user, otherUser = 1001, 1002
 	d, history := newDriver(), New(Limits{Window: time.Hour, PinCount: 8})

@@ -55,7 +55,9 @@ type pinExpiry struct {
 	requestedUntil time.Duration
 	// keptUntil is the expiry from other members' reports and for a protected snapshot.
 	keptUntil time.Duration
-	// Past both, the pin stays until transientUntil, and is evicted before all others.
+	// orphanedUntil is the expiry from the renewals for a silent member. A pin that has no other is orphaned, and is evicted first.
+	orphanedUntil time.Duration
+	// Past all three, the pin stays until transientUntil, and is evicted next.
 	transientUntil time.Duration
 	// The members share a transient pin until sharedUntil, which covers the released requests of
 	// all of them. releasedUntil covers those of this one. Neither exceeds transientUntil.
@@ -73,7 +75,7 @@ func (e *pinExpiry) extend(other pinExpiry) {
 		e.requests = append(slices.DeleteFunc(e.requests, func(old pinRequest) bool { return old.holder == request.holder }), request)
 	}
 	e.keptUntil, e.requestedUntil = max(e.keptUntil, other.keptUntil), max(e.requestedUntil, other.requestedUntil)
-	e.transientUntil = max(e.transientUntil, other.transientUntil)
+	e.orphanedUntil, e.transientUntil = max(e.orphanedUntil, other.orphanedUntil), max(e.transientUntil, other.transientUntil)
 	e.sharedUntil, e.releasedUntil = max(e.sharedUntil, other.sharedUntil), max(e.releasedUntil, other.releasedUntil)
 	if !e.hasReader {
 		e.reader, e.hasReader = other.reader, other.hasReader
@@ -103,7 +105,14 @@ func (e *pinExpiry) releaseRequest(holder PinHolder, now time.Duration) {
 }
 
 // getExpiry omits transient requests.
-func (e *pinExpiry) getExpiry() time.Duration { return max(e.requestedUntil, e.keptUntil) }
+func (e *pinExpiry) getExpiry() time.Duration {
+	return max(e.requestedUntil, e.keptUntil, e.orphanedUntil)
+}
+
+// isOrphaned reports whether only the renewals for a silent member keep the pin.
+func (e *pinExpiry) isOrphaned(now time.Duration) bool {
+	return e.orphanedUntil > now && max(e.requestedUntil, e.keptUntil, e.transientUntil) <= now
+}
 
 // isTransient reports whether only transient and released requests keep the pin.
 func (e *pinExpiry) isTransient(now time.Duration) bool {
@@ -172,8 +181,8 @@ func (h *History) ExtendPins(reported []PinStatus, now time.Duration) (missing [
 		return nil
 	}
 	limits, transientCount := h.computeLimits(), h.pins.countTransient(now)
-	freeCount := limits.PinCount - len(h.pins) + transientCount
-	freeTransientCount := min(limits.getTransientPinCount()-transientCount, limits.PinCount-len(h.pins))
+	unusedCount := limits.PinCount - len(h.pins) + h.pins.countOrphaned(now)
+	freeCount, freeTransientCount := unusedCount+transientCount, min(limits.getTransientPinCount()-transientCount, unusedCount)
 	for _, status := range reported {
 		switch index, isPinned := h.pins.searchVersion(status.Version); {
 		case status.RequestedFor == 0:
@@ -185,6 +194,21 @@ func (h *History) ExtendPins(reported []PinStatus, now time.Duration) (missing [
 		}
 	}
 	return missing
+}
+
+// ExtendSilentMemberPins renews the pins of a silent member's last report for wire.PinDuration. Those without a reader are transient.
+func (h *History) ExtendSilentMemberPins(reported []PinStatus, now time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, status := range reported {
+		switch index, isPinned := h.pins.searchVersion(status.Version); {
+		case !isPinned:
+		case status.IsReleased || status.RequestedFor == 0:
+			h.pins[index].extend(PinStatus{RequestedFor: wire.PinDuration, IsReleased: true}.buildExpiry(now))
+		default:
+			h.pins[index].extend(pinExpiry{orphanedUntil: now + wire.PinDuration})
+		}
+	}
 }
 
 // AdoptPins adds the pins that ExtendPins returned. Each costs as much as a Pin.
@@ -300,11 +324,15 @@ func (s *pinSet) removeExpired(now time.Duration) {
 
 // evictPins follows removeExpired. It removes pins until the set is within its limits. oldest is the first entry of the window.
 func (s *pinSet) evictPins(now time.Duration, limits Limits, oldest *windowEntry) {
+	exceedsLimits := func() bool { return len(*s) > limits.PinCount || s.estimateBytes(oldest) > limits.PinBytes }
+	for s.countOrphaned(now) > 0 && exceedsLimits() {
+		s.evictOrphanedPins(now, 1+len(*s)/evictedShareDivisor)
+	}
 	maxCount := limits.getTransientPinCount()
 	if excessCount := max(s.countTransient(now)-maxCount, len(*s)-limits.PinCount); excessCount > 0 {
 		s.evictTransientPins(now, excessCount+maxCount/evictedShareDivisor, true)
 	}
-	for len(*s) > limits.PinCount || s.estimateBytes(oldest) > limits.PinBytes {
+	for exceedsLimits() {
 		if s.evictTransientPins(now, 1+len(*s)/evictedShareDivisor, false) {
 			continue
 		}
@@ -313,13 +341,27 @@ func (s *pinSet) evictPins(now time.Duration, limits Limits, oldest *windowEntry
 	}
 }
 
-func (s *pinSet) countTransient(now time.Duration) (count int) {
+func (s *pinSet) countTransient(now time.Duration) int { return s.countPins((*pin).isTransient, now) }
+
+func (s *pinSet) countOrphaned(now time.Duration) int { return s.countPins((*pin).isOrphaned, now) }
+
+func (s *pinSet) countPins(isCounted func(*pin, time.Duration) bool, now time.Duration) (count int) {
 	for index := range *s {
-		if (*s)[index].isTransient(now) {
+		if isCounted(&(*s)[index], now) {
 			count++
 		}
 	}
 	return count
+}
+
+// evictOrphanedPins removes up to maxCount orphaned pins, in version order.
+func (s *pinSet) evictOrphanedPins(now time.Duration, maxCount int) {
+	for index := range *s {
+		if p := &(*s)[index]; maxCount > 0 && p.isOrphaned(now) {
+			p.orphanedUntil, maxCount = now, maxCount-1
+		}
+	}
+	s.removeExpired(now)
 }
 
 // evictTransientPins removes up to maxCount transient pins, and reports whether there were any. It takes them from the
