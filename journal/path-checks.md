@@ -20,6 +20,21 @@ Padding follows only if both succeed, so an outage costs no large packets. It cr
 Checks replace the refusal of a candidate that is behind, and the 15 s for a stalled parent link or leader link. They also end the paced search of a leaf whose clients wait.
 The rules for silence, quorum age and latency stay: they need no failed request, and react sooner.
 
+## Failed fetches
+
+A path can fail only for large replies: on the bulk link, or on a relay's own uplink. Padding shows neither, since it crosses one hop in the other direction.
+So a fetch that fails as unavailable or times out, for a version that the broker has, is a symptom too. The checks repeat that fetch as their last step.
+The failure outlasts a new connection to the same peer, which a broker makes at each stalled reply if no other follower answers.
+
+| Option | Verdict |
+|---|---|
+| Leave a parent whose bulk link falls silent | Rejected on paper: a leaf with a bad port of its own would circle through its parents |
+| A new request for a padded reply, which relays forward | Rejected on paper: 0.9.0 would not answer it, and no single size fits every MTU |
+| Repeat the failed fetch | **Chosen** |
+
+A reply can have about 1 MiB. So the fetch follows only a passed ReadIndex and renewal, a link has one open at most, and an alternative gets it only until it first passes.
+The alternative must deliver it within the check's timeout. A refusal by admission control is no symptom.
+
 ## Wrong guesses
 
 - **One passed check of an alternative is enough.** In `TestOverloadedStoreCommitsAtItsCapacity`, every path worked for a moment at each handover. Most leaves then moved to one member, and commits fell from about 900 a second to 469 to 535, in 4 of 4 seeds.
@@ -32,6 +47,6 @@ The rules for silence, quorum age and latency stay: they need no failed request,
 
 - A healthy broker sends no check. Each reply costs two more comparisons.
 - The leader, and a member for a broker below a relay, must pass within 0.5 s. A broker whose usual parents all fail therefore stays while commits take longer than that.
-- A port that drops large packets only towards the child passes the check. The child leaves after 625 ms of silence at each large reply, and returns later.
-- A leaf does not check whether its relay's own uplink carries large packets.
+- The check before a return repeats no fetch, because that would stall a faulty relay's uplink every few seconds. So a broker returns to a parent that loses only large replies, and leaves again when the next one fails.
+- A watch's page is not repeated. If it silences the bulk link, the checks find the fault only if that drops their padding too.
 - An arrival that is lost without an error starts checks only at its timeout, after 4 s.

@@ -41,10 +41,13 @@ type scriptedMember struct {
 	dropsRenewals                bool
 	// dropsFullSizePackets applies a packetFilter to each new connection.
 	dropsFullSizePackets bool
-	world                *testWorld
-	process              *simulated.Process
-	loop                 *simulated.Loop
-	server               *server.Server
+	// The new connections of filteredPeerName get an outputFilter. stalledOutputCount of them have stalled.
+	filteredPeerName   string
+	stalledOutputCount int
+	world              *testWorld
+	process            *simulated.Process
+	loop               *simulated.Loop
+	server             *server.Server
 
 	// history holds the tree of each version, and oldestVersion the first that has not expired.
 	history       []tree.Tree
@@ -77,6 +80,9 @@ func (w *testWorld) startMember(name string, store kv.StoreID) *scriptedMember {
 	m.server = server.New(m.loop, m, server.Options{Logger: discardLogger})
 	m.server.SetStore(store, m.getSnapshot(0), 1)
 	m.loop.Listen(event.ServiceStore, func(conn event.Conn, peer event.Peer) event.Handler {
+		if peer.Name == m.filteredPeerName {
+			conn = &outputFilter{Conn: conn, member: m}
+		}
 		if m.dropsFullSizePackets {
 			return &packetFilter{Handler: m.server.Accept(conn, peer)}
 		}

@@ -2,6 +2,8 @@ package broker_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -142,6 +144,115 @@ func TestBrokerAvoidsParentThatDropsFullSizePackets(t *testing.T) {
 			w.Run(time.Minute)
 			w.expectParentState(leaf, "second", 2)
 		})
+	}
+}
+
+// outputFilter stalls a connection's output at its first frame that needs a jumbo packet.
+type outputFilter struct {
+	event.Conn
+	member    *scriptedMember
+	isStalled bool
+}
+
+func (f *outputFilter) Send(frame []byte) {
+	if !f.isStalled && len(frame) > 8950 {
+		f.isStalled = true
+		f.member.stalledOutputCount++
+	}
+	if !f.isStalled {
+		f.Conn.Send(frame)
+	}
+}
+
+func (f *outputFilter) SendParts(head, shared, tail []byte) {
+	f.Send(slices.Concat(head, shared, tail))
+}
+
+// startLargeValueMembers starts members that hold the keys of the requests that it returns. Each reply needs a jumbo packet.
+func (w *testWorld) startLargeValueMembers(names ...string) map[string]wire.Request {
+	pairs := []string{"value", strings.Repeat("v", 200_000)}
+	read := &wire.Read{Timeout: testTimeout}
+	for index := range 8 {
+		key := fmt.Sprint("job/", index)
+		pairs, read.Keys = append(pairs, key, strings.Repeat(fmt.Sprintf("%4d", index), 500)), append(read.Keys, []byte(key))
+	}
+	for _, name := range names {
+		w.startMember(name, 1).write(pairs...)
+	}
+	w.Run(time.Millisecond)
+	item, _, _ := w.members[0].history[1].View().Get([]byte("value"))
+	return map[string]wire.Request{
+		"keys": read, "nodes": &wire.List{Timeout: testTimeout},
+		"value": &wire.ReadValue{Timeout: testTimeout, Version: 1, Key: []byte("value"), Manifest: wire.Hash(item.Data)},
+	}
+}
+
+// retryRequest repeats request until it succeeds or timeout has passed, and reports whether it succeeded.
+func (c *testClient) retryRequest(request wire.Request, timeout time.Duration) bool {
+	reply := map[wire.Type]wire.Message{wire.TypeRead: &wire.ReadReply{}, wire.TypeList: &wire.ListReply{}, wire.TypeReadValue: &wire.ValueReply{}}[request.Type()]
+	for deadline := c.world.Now() + timeout; c.world.Now() < deadline; c.world.Run(100 * time.Millisecond) {
+		if c.receive(c.send(request), reply) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func TestLeafLeavesRelayThatCannotFetch(t *testing.T) {
+	for _, name := range []string{"keys", "nodes"} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestWorld(t)
+			request := w.startLargeValueMembers("member")[name]
+			w.members[0].filteredPeerName = "first"
+			w.startBroker("first", broker.Config{Role: role.TopRelay}, "member")
+			w.startBroker("second", broker.Config{Role: role.TopRelay}, "member")
+			leaf := w.startBroker("leaf", buildLeafConfig("first", "second"), "member")
+			if !w.connect("leaf").retryRequest(request, 15*time.Second) {
+				t.Error("the request failed for 15 s")
+			}
+			w.expectParentState(leaf, "second", 2)
+		})
+	}
+}
+
+func TestBrokerLeavesParentWithSilentBulkLink(t *testing.T) {
+	w := newTestWorld(t)
+	request := w.startLargeValueMembers("first", "second")["value"]
+	leaf := w.startBroker("leaf", broker.Config{}, "first", "second")
+	w.members[0].filteredPeerName = "leaf"
+	if !w.connect("leaf").retryRequest(request, 15*time.Second) {
+		t.Error("the request failed for 15 s")
+	}
+	w.expectParentState(leaf, "second", 2)
+}
+
+func TestRelayMovesToLeaderIfItsOnlyFollowerDropsLargeReplies(t *testing.T) {
+	for _, name := range []string{"keys", "nodes"} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestWorld(t)
+			request := w.startLargeValueMembers("follower", "leader")[name]
+			w.members[0].leaderName, w.members[1].leaderName = "leader", "leader"
+			w.members[0].filteredPeerName = "relay"
+			w.startBroker("relay", broker.Config{Role: role.TopRelay}, "follower", "leader", "dead")
+			if !w.connect("relay").retryRequest(request, 15*time.Second) {
+				t.Error("the request failed for 15 s")
+			}
+		})
+	}
+}
+
+func TestLeafStaysWhileNoParentDeliversItsFetch(t *testing.T) {
+	w := newTestWorld(t)
+	request := w.startLargeValueMembers("first", "second")["value"]
+	leaf := w.startBroker("leaf", broker.Config{}, "first", "second")
+	w.members[0].filteredPeerName = "leaf"
+	w.members[1].filteredPeerName = "leaf"
+	if w.connect("leaf").retryRequest(request, time.Minute) {
+		t.Fatal("the request succeeded, expected a failure through each parent")
+	}
+	w.expectParentState(leaf, "first", 1)
+	if count := w.members[1].stalledOutputCount; count == 0 || count > 6 {
+		t.Errorf("the alternative sent %d large replies in a minute, expected 1 to 6", count)
 	}
 }
 

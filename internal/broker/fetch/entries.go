@@ -213,6 +213,18 @@ func (f *keyFetch) sendRequest(link *upstream.Link) error {
 	return err
 }
 
+func (f *keyFetch) copyRequest() wire.Request {
+	return &wire.Read{Timeout: upstream.SharedRequestTimeout, Freshness: wire.Freshness{Version: f.minVersion}, Keys: cloneKeys(f.keys)}
+}
+
+func cloneKeys(keys [][]byte) [][]byte {
+	clones := make([][]byte, len(keys))
+	for index, key := range keys {
+		clones[index] = bytes.Clone(key)
+	}
+	return clones
+}
+
 func (f *keyFetch) hasWaitingRequest() bool {
 	return f.isAwaited() || slices.ContainsFunc(f.joined, (*keyFetch).isAwaited)
 }
@@ -242,6 +254,8 @@ func (f *keyFetch) handleReply(messageType wire.Type, body []byte, err error) {
 	reply := &f.table.readReply
 	if err == nil {
 		err = f.parent.ParseReply(messageType, body, reply)
+	} else {
+		f.table.upstream.ObserveFailedRead(f.parent, f.minVersion, err, f.copyRequest)
 	}
 	switch {
 	case f.stripe.cache != nil:
@@ -393,11 +407,7 @@ func (f *keyFetch) SendHedge(standby *upstream.Link) {
 			reply.Version = max(reply.Version, f.minVersion)
 		}
 		// The parent's reply still fills the cache, after the read has released its keys.
-		keys := make([][]byte, len(f.keys))
-		for index, key := range f.keys {
-			keys[index] = bytes.Clone(key)
-		}
-		f.keys = keys
+		f.keys = cloneKeys(f.keys)
 		hedger.CheckParent(f.parent, f.sendTime)
 		f.finishRead(reply, nil)
 		hedger.ObserveWonHedge()

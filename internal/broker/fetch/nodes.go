@@ -118,6 +118,8 @@ func (n *Nodes) FetchNodes(version uint64, misses []server.Miss, readAheadBytes 
 		}
 		if err == nil {
 			err = n.storeNodes(request, reply.Encoding, requested[0])
+		} else {
+			n.upstream.ObserveFailedRead(link, version, err, func() wire.Request { return copyFetch(request) })
 		}
 		if readAheadBytes == tree.SegmentBytes {
 			n.adaptPrefetchDistance(n.loop.Now() - startTime)
@@ -134,6 +136,15 @@ func (n *Nodes) FetchNodes(version uint64, misses []server.Miss, readAheadBytes 
 		n.nodes.Trim()
 		n.onFill()
 	})
+}
+
+func copyFetch(request *wire.Fetch) *wire.Fetch {
+	copied := *request
+	copied.Locators = slices.Clone(request.Locators)
+	for index, locator := range copied.Locators {
+		copied.Locators[index].Key = bytes.Clone(locator.Key)
+	}
+	return &copied
 }
 
 // selectLink spares a broker's counts and short listings the dial of the bulk link, which takes longer than their fetches.

@@ -280,8 +280,13 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		u.confirmStore(l)
 	default:
 		reason := u.countParentChange(l)
+		// A new connection to the same peer does not show that its path works.
+		var failure *pathFailure
 		if u.parent != nil {
 			u.silenceLimit.recordSilence(u.parent.measureSilence(), u.loop.Now())
+			if l.parentIndex == u.parent.parentIndex && l.store == u.head.Store {
+				failure = u.paths.failure
+			}
 		}
 		// The commits in flight to the leader do not depend on the parent.
 		var leader *Link
@@ -297,7 +302,7 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		for _, replaced := range append([]*Link{u.parent, u.rootless, u.overdueCandidate}, u.candidates...) {
 			replaced.close(errReplaced)
 		}
-		u.parent, u.leader, u.rebalanceCount, u.outage = l, leader, 0, outageSearch{}
+		u.parent, u.leader, u.rebalanceCount, u.outage, u.paths.failure = l, leader, 0, outageSearch{}, failure
 		u.recordQuorumTime()
 		u.standbys.clearGains()
 		u.standbys.standbys[l.parentIndex].stallCount = 0
@@ -428,8 +433,12 @@ func (u *Upstream) removeLink(l *Link, reason error) {
 	}
 }
 
-// recordBulkLoss marks the parent if l, a bulkLink, has closed before its Welcome.
+// recordBulkLoss marks the parent if l, a bulkLink, has closed before its Welcome. A later silence is a symptom, since
+// the parent link, which is still open, carries only small packets.
 func (u *Upstream) recordBulkLoss(l *Link, reason error) {
+	if l.isWelcomed && u.parent != nil && errors.Is(reason, errSilent) {
+		u.handlePathSymptom(u.parent, true)
+	}
 	if !l.isWelcomed && u.parent != nil && !u.parent.hasBulkDialFailed {
 		u.config.Logger.Warn("cannot open a second connection to parent", "parent", l.GetParentName(), "error", reason)
 		u.parent.hasBulkDialFailed = true

@@ -143,6 +143,8 @@ type Link struct {
 	// checkCount is the number of open calls of checkPath. checkTime is when the first started, or the last ended.
 	checkCount int
 	checkTime  time.Duration
+	// isCheckingRead is set while one of them has a pathCheck.read.
+	isCheckingRead bool
 	// renewalCallID, unless zero, is that of an open renewal, which was sent at renewalTime.
 	renewalCallID uint64
 	renewalTime   time.Duration

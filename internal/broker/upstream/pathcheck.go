@@ -33,18 +33,32 @@ func (padding) Type() wire.Type { return wire.TypeWithdraw }
 // Code implements wire.Layout.
 func (padding) Code(c *wire.Codec) { c.Bytes(&paddingBody) }
 
-// checkPath reports whether the requests that need the majority get through l, a standby link that may be nil. It sends a ReadIndex,
-// and a renewal of no lease, which passes through the log like a commit or an arrival. With isPadded, full-size packets follow them.
-func (l *Link) checkPath(timeout time.Duration, isPadded bool, done func(hasPassed bool)) {
-	if l == nil || l.checkCount == maxCheckCount {
+// pathCheck holds the parameters of Link.checkPath.
+type pathCheck struct {
+	timeout time.Duration
+	// isPadded adds full-size packets towards the peer.
+	isPadded bool
+	// read, unless it is nil, is a fetch that has failed through the parent, and is repeated. acceptsReadResult judges its outcome.
+	read              wire.Request
+	acceptsReadResult func(err error) bool
+}
+
+// checkPath reports whether the needed requests get through l, a standby link that may be nil. It sends a ReadIndex, and a renewal of
+// no lease, which passes through the log like a commit or an arrival. Padding and check.read follow only if both succeed.
+// A link has at most one check with a read open, because that may be large.
+func (l *Link) checkPath(check pathCheck, done func(hasPassed bool)) {
+	hasRead := check.read != nil
+	if l == nil || l.checkCount == maxCheckCount || hasRead && l.isCheckingRead {
 		done(false)
 		return
 	}
+	l.isCheckingRead = l.isCheckingRead || hasRead
 	if l.checkCount++; l.checkCount == 1 {
 		l.checkTime = l.loop.Now()
 	}
 	finishCheck := func(hasPassed bool) {
 		l.checkCount, l.checkTime = l.checkCount-1, l.loop.Now()
+		l.isCheckingRead = l.isCheckingRead && !hasRead
 		done(hasPassed)
 	}
 	openCount, hasPassed := 2, true
@@ -52,19 +66,36 @@ func (l *Link) checkPath(timeout time.Duration, isPadded bool, done func(hasPass
 		openCount, hasPassed = openCount-1, hasPassed && err == nil
 		switch {
 		case openCount > 0:
-		case hasPassed && isPadded:
-			l.lastID++
-			for range paddingFrameCount {
-				l.send(l.lastID, padding{})
-			}
-			// A refusal also shows that the padding has arrived.
-			Call(l, &wire.Read{Timeout: SharedRequestTimeout}, func(*wire.ReadReply, error) { finishCheck(!l.isClosed) })
+		case hasPassed && (check.isPadded || hasRead):
+			l.checkLargePackets(check, finishCheck)
 		default:
 			finishCheck(hasPassed)
 		}
 	}
-	Call(l, &wire.ReadIndex{Timeout: timeout}, func(_ *wire.ReadIndexReply, err error) { recordResult(err) })
-	Call(l, &wire.Renew{Timeout: timeout}, func(_ *wire.RenewReply, err error) { recordResult(err) })
+	Call(l, &wire.ReadIndex{Timeout: check.timeout}, func(_ *wire.ReadIndexReply, err error) { recordResult(err) })
+	Call(l, &wire.Renew{Timeout: check.timeout}, func(_ *wire.RenewReply, err error) { recordResult(err) })
+}
+
+// checkLargePackets is the second step of checkPath.
+func (l *Link) checkLargePackets(check pathCheck, done func(hasPassed bool)) {
+	if check.isPadded {
+		l.lastID++
+		for range paddingFrameCount {
+			l.send(l.lastID, padding{})
+		}
+	}
+	if check.read == nil {
+		// A refusal also shows that the padding has arrived.
+		Call(l, &wire.Read{Timeout: SharedRequestTimeout}, func(*wire.ReadReply, error) { done(!l.isClosed) })
+	} else if l.StartCall(check.read, func(_ wire.Type, _ []byte, err error) { done(check.acceptsReadResult(err)) }) != nil {
+		done(false)
+	}
+}
+
+// isReadSymptom takes the outcome of a fetch for a version that this broker has. Other errors are answers, or admission control.
+func isReadSymptom(err error) bool {
+	code := kv.CodeOf(err)
+	return code == kv.CodeUnavailable || code == kv.CodeNotFresh
 }
 
 // needsMajority reports whether a request of messageType fails on a path that checkPath fails on.
@@ -82,7 +113,7 @@ func (l *Link) isDelayingRenewals() bool {
 	return l.progress.isLate() || l.renewalCallID != 0 && l.loop.TurnTime()-l.renewalTime >= linkProbeDelay
 }
 
-// pathMonitor replaces a parent that sends heartbeats, while the requests that need the majority do not get through it.
+// pathMonitor replaces a parent that sends heartbeats, while fetches, or the requests that need the majority, do not get through it.
 //
 // A failed or late request starts checks of the parent, and the first that passes ends them. After a grace period, the other
 // parents are checked in turn. The broker moves once one of them has passed for another grace period, and the parent has not.
@@ -93,13 +124,17 @@ type pathMonitor struct {
 	failure *pathFailure
 	// passTime is when the parent last ended a failure.
 	passTime time.Duration
+	// isReadSymptomDeferred belongs to ObserveFailedRead.
+	isReadSymptomDeferred bool
 }
 
-// pathFailure lasts from a symptom until the parent passes a check or is replaced, or the symptoms cease.
+// pathFailure lasts from a symptom until the parent passes a check or another peer replaces it, or the symptoms cease.
 type pathFailure struct {
 	startTime, symptomTime time.Duration
 	// hasStall is set if requests did not arrive at the parent, whose checks are then padded.
 	hasStall bool
+	// read, which may be nil, is the first fetch that failed.
+	read wire.Request
 	// checkCount counts the turns of the other parents.
 	checkCount int
 	// alternative, unless it is nil, has passed its checks, and is dialed if it passes one that starts after moveTime.
@@ -120,6 +155,26 @@ func (u *Upstream) handlePathSymptom(l *Link, isStall bool) {
 	m.failure.symptomTime, m.failure.hasStall = now, m.failure.hasStall || isStall
 }
 
+// ObserveFailedRead takes the error of a fetch for version on l, which may be nil. The result of copyRequest must stay valid.
+// If the parent's link has closed, the error is a symptom only if the broker has just reconnected to the same peer.
+func (u *Upstream) ObserveFailedRead(l *Link, version uint64, err error, copyRequest func() wire.Request) {
+	m := &u.paths
+	if l == nil || l.kind == standbyLink || l.quorumAge > MaxQuorumAge || version > u.head.Version() || !isReadSymptom(err) || m.isReadSymptomDeferred {
+		return
+	}
+	name, request := l.GetParentName(), copyRequest()
+	m.isReadSymptomDeferred = true
+	u.loop.Defer(func() {
+		m.isReadSymptomDeferred = false
+		if u.parent == nil || u.parent.GetParentName() != name {
+			return
+		}
+		if u.handlePathSymptom(u.parent, false); m.failure != nil && m.failure.read == nil {
+			m.failure.read = request
+		}
+	})
+}
+
 // getGracePeriod lets a relay replace its member before its leaves replace the relay. The parent must exist.
 func (u *Upstream) getGracePeriod() time.Duration {
 	if u.parent.IsToRelay() {
@@ -137,7 +192,8 @@ func (u *Upstream) advancePathChecks() {
 		return
 	}
 	m.timer.Reset(server.HeartbeatInterval)
-	u.standbys.openLink(u.parent.parentIndex).checkPath(checkTimeout, failure.hasStall, func(hasPassed bool) {
+	check := pathCheck{checkTimeout, failure.hasStall, failure.read, func(err error) bool { return !isReadSymptom(err) }}
+	u.standbys.openLink(u.parent.parentIndex).checkPath(check, func(hasPassed bool) {
 		if hasPassed && m.failure == failure {
 			m.failure, m.passTime = nil, u.loop.Now()
 		}
@@ -165,12 +221,16 @@ func (u *Upstream) listAlternatives() []int {
 func (u *Upstream) checkAlternative(failure *pathFailure, index int) {
 	l, state, startTime := u.standbys.openLink(index), &u.standbys.standbys[index], u.loop.Now()
 	state.isSuspect = true
-	timeout := checkTimeout
+	check := pathCheck{timeout: checkTimeout}
 	if !u.standbys.isCompared(index) {
 		// In an overload, the shorter paths to the leader or past the relays fail last. Their servers can then least afford more children.
-		timeout = lateLinkLatency
+		check.timeout = lateLinkLatency
 	}
-	l.checkPath(timeout, l != failure.alternative, func(hasPassed bool) {
+	if l != failure.alternative {
+		check.isPadded, check.read = true, failure.read
+		check.acceptsReadResult = func(err error) bool { return err == nil && u.loop.Now()-startTime < check.timeout }
+	}
+	l.checkPath(check, func(hasPassed bool) {
 		state.isSuspect = !hasPassed
 		switch {
 		case u.paths.failure != failure:
@@ -214,7 +274,7 @@ func (u *Upstream) checkCandidate(candidate *Link) {
 		return
 	}
 	state.isCheckingCandidate = true
-	u.standbys.openLink(index).checkPath(lateLinkLatency+2*u.findLowestBaseline(), true, func(hasPassed bool) {
+	u.standbys.openLink(index).checkPath(pathCheck{timeout: lateLinkLatency + 2*u.findLowestBaseline(), isPadded: true}, func(hasPassed bool) {
 		state.isCheckingCandidate = false
 		if hasPassed {
 			state.isSuspect = false
