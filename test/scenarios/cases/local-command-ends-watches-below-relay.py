@@ -22,7 +22,8 @@ with Rack(1 + len(LEAF_USERS)) as cluster:
     for index, user in enumerate(LEAF_USERS, 1):
         watchers.append(start_program(cluster, program, user, index, f"job/{user}/{index}/", WATCH_COUNT))
         assert watchers[-1].stdout.readline() == "ready\n"
-    assert wait_for_exit(watchers[0], 2) is None and all(watcher.poll() is None for watcher in watchers)
+    assert wait_for_exit(watchers[0], 2) is None
+    assert all(watcher.poll() is None for watcher in watchers)
     for key_index in range(5):
         key = f"job/5001/1/{key_index}/" + "k" * 1000
         run_as_user(cluster, 5001, COMMAND_BROKER_INDEX, "get", "job/5001/absent")
