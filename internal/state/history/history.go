@@ -260,7 +260,7 @@ func (p Pinner) pinUntil(version uint64, expiry pinExpiry, now time.Duration) (t
 func (h *History) pinComputed(version uint64, expiry pinExpiry, now time.Duration) (tree.Tree, error) {
 	pinIndex, isPinned := h.pins.searchVersion(version)
 	if expiry.owner != 0 && len(h.window) > 0 && (!isPinned || h.pins[pinIndex].requestedUntil <= now) {
-		if err := h.pins.checkShare(expiry.owner, now, h.computeLimits(), &h.window[0]); err != nil {
+		if err := h.pins.checkShare(expiry.owner, now, h.computeLimits().PinCount); err != nil {
 			return tree.Tree{}, err
 		}
 	}

@@ -11,30 +11,25 @@ import (
 	"holloway.example/rootcast/internal/platform/budget"
 )
 
-// minShareDivisor sets the part of each limit of the pins that a restricted user gets even if nothing is free.
+// minShareDivisor sets the part of Limits.PinCount that a restricted user gets even if nothing is free.
 const minShareDivisor = 64
 
-// checkShare returns an error unless user may request another version. It owns no more pins, and no more
-// of their bytes, than remain free, so that it evicts none. oldest is the first entry of the window.
-func (s *pinSet) checkShare(user uint32, now time.Duration, limits Limits, oldest *windowEntry) error {
-	var ownedCount, totalCount int
-	var ownedBytes, totalBytes uint64
-	s.visitRetainedBytes(oldest, func(p *pin, byteCount uint64) {
+// checkShare returns an error unless user may request another version. It owns no more pins than remain free, so that it evicts none.
+// Their bytes refuse nothing: they follow from the writes of all users, and a new pin retains none. selectVictim divides them.
+func (s *pinSet) checkShare(user uint32, now time.Duration, maxCount int) error {
+	ownedCount, totalCount := 0, 0
+	for index := range *s {
+		p := &(*s)[index]
 		if p.requestedUntil > now {
-			totalCount, totalBytes = totalCount+1, totalBytes+byteCount
+			totalCount++
 		}
 		if p.owner == user && p.ownedUntil > now {
-			ownedCount, ownedBytes = ownedCount+1, ownedBytes+byteCount
+			ownedCount++
 		}
-	})
-	switch {
-	case ownedCount >= max(limits.PinCount/minShareDivisor, 1) && !budget.IsWithinShare(ownedCount+1, totalCount, limits.PinCount):
+	}
+	if ownedCount >= max(maxCount/minShareDivisor, 1) && !budget.IsWithinShare(ownedCount+1, totalCount, maxCount) {
 		return kv.Errorf(kv.CodeOverloaded, "user %d has pinned %d versions within %s, and %d of the member's %d pins are free",
-			user, ownedCount, wire.PinDuration, limits.PinCount-totalCount, limits.PinCount)
-	case ownedCount > 1 && ownedBytes > limits.PinBytes/minShareDivisor && !budget.IsWithinShare(ownedBytes, totalBytes, limits.PinBytes):
-		// One long listing never blocks its user's others. The error is final, because the bytes only grow while the pins are renewed.
-		return kv.Errorf(kv.CodeQuotaExceeded, "the %d pinned snapshots of user %d retain %d bytes, and those of all users %d of the member's %d: "+
-			"close snapshot handles and end listings", ownedCount, user, ownedBytes, totalBytes, limits.PinBytes)
+			user, ownedCount, wire.PinDuration, maxCount-totalCount, maxCount)
 	}
 	return nil
 }

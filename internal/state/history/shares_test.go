@@ -26,21 +26,24 @@ func startPinnedHistory(t *testing.T) (history *History, overwriteValue func(key
 	return history, overwriteValue
 }
 
-func TestUserWhosePinsRetainItsShareIsRefused(t *testing.T) {
+func TestNewPinsPastPinBytesEvictOnlyTheirUsers(t *testing.T) {
 	history, overwriteValue := startPinnedHistory(t)
-	var pinCount int
 	for range 20 {
-		if _, err := history.PinForHolder(overwriteValue("heavy", time.Second), nil, heavyUser, time.Second); err == nil {
-			pinCount++
-		} else {
-			statetest.RequireEqual(t, "code of the refusal", kv.CodeOf(err), kv.CodeQuotaExceeded)
-		}
+		_, err := history.PinForHolder(overwriteValue("heavy", time.Second), nil, heavyUser, time.Second)
+		statetest.RequireEqual(t, "code of the heavy user's pin", kv.CodeOf(err), kv.CodeOK)
 	}
-	if listedCount := len(history.ListPins(time.Second)); pinCount > 6 || listedCount != pinCount+1 {
-		t.Errorf("the heavy user got %d pins and the member keeps %d, expected at most 6 and no eviction", pinCount, listedCount)
+	if pins := history.ListPins(time.Second); len(pins) > 12 || pins[0].Version != 1 {
+		t.Errorf("the member keeps the pins %v, expected version 1 and at most 11 others", pins)
 	}
-	_, err := history.PinForHolder(overwriteValue("heavy", time.Second), nil, lightUser, time.Second)
-	statetest.RequireEqual(t, "code of the light user's second pin", kv.CodeOf(err), kv.CodeOK)
+}
+
+func TestWritesOfAnotherUserRefuseNoPin(t *testing.T) {
+	history, overwriteValue := startPinnedHistory(t)
+	for range 9 {
+		_, err := history.PinForHolder(overwriteValue("heavy", time.Second), nil, lightUser, time.Second)
+		statetest.RequireEqual(t, "code of the light user's pin", kv.CodeOf(err), kv.CodeOK)
+	}
+	statetest.RequireEqual(t, "pin count", len(history.ListPins(time.Second)), 10)
 }
 
 func TestPinsThatGrowAfterTheirAdmissionEvictOnlyTheirUsers(t *testing.T) {
