@@ -2,12 +2,15 @@ package broker_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/server"
 )
@@ -26,39 +29,106 @@ func (c *testClient) fillWatches(prefix string, since uint64) map[string]uint64 
 	}
 }
 
-func TestNewWatchesDoNotTakeTheMemoryOfEstablishedOnes(t *testing.T) {
-	// The longer pause outlasts the feeds.
-	for _, pause := range []time.Duration{0, 30 * time.Second} {
-		w := newTestWorld(t)
-		member, _ := startSmallLeaf(w)
-		member.setGrants(writableGrant)
-		c := w.connectUser()
-		ids, pairs := c.fillWatches("own/", 1), []string{}
-		for index := range len(ids) {
-			pairs = append(pairs, fmt.Sprint("own/", index+100), "1")
-		}
-		version := member.write(pairs...)
-		for key, id := range ids {
-			c.expectChanges(id, key+"=1")
-		}
-		// All watches are between two requests while other connections open theirs.
-		w.Run(pause)
-		other := w.connect("leaf")
-		for index := range 100 {
-			if other.sendWatch(fmt.Sprint("other/", index), version); pause == 0 {
-				c.sendWatch(fmt.Sprint("own/new/", index), version)
-			}
-			w.Run(time.Millisecond)
-		}
-		for index := 0; index < len(pairs); index += 2 {
-			ids[pairs[index]], pairs[index+1] = c.sendWatch(pairs[index], version), "2"
-			w.Run(20 * time.Millisecond)
-		}
-		member.write(pairs...)
-		for key, id := range ids {
-			c.expectChanges(id, key+"=2")
-		}
+// answerWatches writes value to the keys of ids, and checks the replies. It returns the version.
+func (c *testClient) answerWatches(member *scriptedMember, ids map[string]uint64, value string) uint64 {
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(ids)) {
+		pairs = append(pairs, key, value)
 	}
+	version := member.write(pairs...)
+	for key, id := range ids {
+		c.expectChanges(id, key+"="+value)
+	}
+	return version
+}
+
+// repeatWatches sends the next request for each key of ids, and updates ids.
+func (c *testClient) repeatWatches(ids map[string]uint64, since uint64) {
+	for _, key := range slices.Sorted(maps.Keys(ids)) {
+		ids[key] = c.sendWatch(key, since)
+		c.world.Run(20 * time.Millisecond)
+	}
+}
+
+// startPausedWatches fills a user's share of a small leaf with watches, and leaves them all between two requests.
+func startPausedWatches(w *testWorld) (member *scriptedMember, c *testClient, ids map[string]uint64, version uint64) {
+	member, _ = startSmallLeaf(w)
+	member.setGrants(writableGrant)
+	c = w.connectUser()
+	ids = c.fillWatches("own/", 1)
+	return member, c, ids, c.answerWatches(member, ids, "1")
+}
+
+func TestNewWatchesDoNotTakeTheMemoryOfEstablishedOnes(t *testing.T) {
+	w := newTestWorld(t)
+	member, c, ids, version := startPausedWatches(w)
+	other := w.connect("leaf")
+	for index := range 100 {
+		other.sendWatch(fmt.Sprint("other/", index), version)
+		c.sendWatch(fmt.Sprint("own/new/", index), version)
+		w.Run(time.Millisecond)
+	}
+	c.repeatWatches(ids, version)
+	c.answerWatches(member, ids, "2")
+}
+
+func TestWatchesOfASlowConsumerContinueBeyondTheShare(t *testing.T) {
+	w := newTestWorld(t)
+	member, c, ids, version := startPausedWatches(w)
+	w.Run(30 * time.Second) // This outlasts the feeds and the reservations.
+	other := w.connect("leaf")
+	for index := range len(ids) / 3 {
+		other.sendWatch(fmt.Sprint("other/", index), version)
+	}
+	c.repeatWatches(ids, version)
+	_ = c.expectError(c.sendWatch("own/new", version), kv.CodeQuotaExceeded)
+	c.answerWatches(member, ids, "2")
+}
+
+func TestResumedWatchesLeaveRoomForAnotherHolder(t *testing.T) {
+	w := newTestWorld(t)
+	member, c, ids, version := startPausedWatches(w)
+	w.Run(30 * time.Second)
+	w.connect("leaf").fillWatches("other/", version)
+	c.repeatWatches(ids, version)
+	third := w.connect("leaf")
+	third.answerWatches(member, map[string]uint64{"third": third.sendWatch("third", version)}, "1")
+}
+
+func TestEndedWatchesHoldNoMemoryAfterTheirFeeds(t *testing.T) {
+	for _, isSameUser := range []bool{false, true} {
+		w := newTestWorld(t)
+		member, c, ids, version := startPausedWatches(w)
+		w.Run(6 * time.Second)
+		if !isSameUser {
+			c = w.connect("leaf")
+		}
+		newIDs := c.fillWatches("own/n", version)
+		if len(newIDs) < len(ids)-2 {
+			t.Errorf("isSameUser=%t: %d watches were admitted, expected about %d", isSameUser, len(newIDs), len(ids))
+		}
+		c.answerWatches(member, newIDs, "1")
+	}
+}
+
+func TestEndOfALocalConnectionEndsNoWatchOfAChild(t *testing.T) {
+	w := newTestWorld(t)
+	member, relay := w.startMember("member", 1), w.NewProcess(event.Peer{Role: event.RoleBroker, Name: "relay"})
+	w.startBrokerInProcess(relay, broker.Config{Role: role.Relay, Server: server.Options{PendingBytes: 64 << 10}}, "member")
+	w.startBroker("leaf", broker.Config{}, "relay")
+	member.setGrants(writableGrant)
+	c := w.connectUser()
+	ids := c.fillWatches("own/", 1)
+	w.connect("leaf").fillWatches("other/", 1)
+	local := w.dial("relay", event.Peer{Role: event.RoleLocal, UID: testUser})
+	local.conn.Send(local.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	if err := local.receive(0, &local.welcome); err != nil {
+		t.Fatalf("connecting to the relay: %v", err)
+	}
+	local.conn.Close()
+	w.Run(10 * time.Millisecond)
+	c.repeatWatches(ids, c.answerWatches(member, ids, "1"))
+	c.answerWatches(member, ids, "2")
 }
 
 func TestRefusalAtTheParentEndsNoWatchOfAnotherUser(t *testing.T) {

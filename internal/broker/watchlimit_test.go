@@ -100,6 +100,11 @@ func TestWithdrawnWatchIsReleasedAtEveryHop(t *testing.T) {
 	}
 	c.conn.Send(c.codec.AppendFrame(nil, id, &wire.Withdraw{}))
 	w.Run(16 * time.Second) // Each of the three feeds has an idle timeout of 5 s.
+	const dormantRecordBytes = 80
+	if retainedBytes := member.server.CountRequestBytes(); retainedBytes != idleBytes+dormantRecordBytes {
+		t.Errorf("the member retains %d bytes, expected %d and the record of a dormant watch", retainedBytes, idleBytes)
+	}
+	w.Run(time.Minute + 5*time.Second)
 	if retainedBytes := member.server.CountRequestBytes(); retainedBytes != idleBytes {
 		t.Errorf("the member retains %d bytes, expected %d", retainedBytes, idleBytes)
 	}

@@ -28,8 +28,6 @@ type feed struct {
 	isPolling        bool   // a request to the parent is open
 	withdrawPoll     func() // is valid while isPolling is set
 	isClosed         bool
-	// isAbandoned is set if its last watcher has ended, and so needs no reservation.
-	isAbandoned bool
 	// openWatchCount is the number of watchers whose connections withdraw watches.
 	openWatchCount int
 }

@@ -13,6 +13,9 @@ import (
 // connectionOverheadBytes estimates the memory of a connection besides its buffers.
 const connectionOverheadBytes = 1024
 
+// dormantHeadroomDivisor sets the part of the watches' limit that dormant watches beyond their share leave free for other holders.
+const dormantHeadroomDivisor = 16
+
 // memoryLedger holds the sizes of a server's tables, in total and for each share, and reports their sum to the memory budget.
 // Each of its checks applies budget.IsWithinShare.
 type memoryLedger struct {
@@ -21,7 +24,7 @@ type memoryLedger struct {
 	limitBytes int
 	// pendingBytes is the cost of the requests other than watches, and includes commitBodyBytes.
 	pendingBytes, commitBodyBytes int
-	// watchBytes is what the shares have reserved for watches and feeds.
+	// watchBytes is the cost of the Watch requests, the feeds and the reservations of the pausedWatchTable.
 	watchBytes                 int
 	callBytes, connectionCount int
 	// openWatchBytes is the part of watchBytes that is known to have callers. See withdrawsWatches.
@@ -29,6 +32,8 @@ type memoryLedger struct {
 	// stepBytes is the cost of the feeds' changes, and comparisonBytes that of the replies that a comparisonTable
 	// caches. They belong to no share, so they have bounds of their own and never cause a refusal.
 	stepBytes, comparisonBytes int
+	// pausedRecordBytes is the memory of the pausedWatchTable, which also has its own bound.
+	pausedRecordBytes int
 
 	userShares map[uint32]*share
 	// expiryTimer calls expireShares, and runs while isExpiryScheduled.
@@ -42,7 +47,7 @@ func (m *memoryLedger) countAdmittedBytes() int {
 }
 
 func (m *memoryLedger) countBytes() int {
-	return m.countAdmittedBytes() + m.stepBytes + m.comparisonBytes
+	return m.countAdmittedBytes() + m.stepBytes + m.comparisonBytes + m.pausedRecordBytes
 }
 
 // chargeCall adds the cost of a backend call, or releases it if addedBytes is negative.
@@ -88,20 +93,44 @@ func (m *memoryLedger) checkLongLived(holder *share, heldBytes, addedBytes, watc
 	return m.checkMemory(holder, heldBytes, addedBytes, m.memoryBudget.GetRequestLimit(watchBytes)-m.memoryBudget.GetRequestLimit(0)/8)
 }
 
-// checkWatch returns an error unless a watch of r's holder fits, which takes watchBytes and opens a feed of feedBytes.
-func (m *memoryLedger) checkWatch(r *Request, watchBytes, feedBytes int) error {
+func (m *memoryLedger) getWatchLimit() int {
+	return min(m.limitBytes/8*7, m.memoryBudget.GetWatchLimit())
+}
+
+// admitWatch returns an error unless a watch of r's holder fits, which is in state, takes watchBytes and opens a feed of feedBytes.
+func (m *memoryLedger) admitWatch(r *Request, state watchState, watchBytes, feedBytes int) error {
 	holder := r.holder
-	addedBytes := max(holder.watches.measureGrowth(watchBytes), holder.feeds.measureGrowth(feedBytes))
-	if addedBytes == 0 {
-		return nil
+	if state == watchReserved {
+		if feedBytes == 0 {
+			return nil
+		}
+		return m.checkLongLived(holder, 0, feedBytes, math.MaxInt)
 	}
 	// This counts only what lasts as long as clients keep watching. Its error is final, because a retry could wait without end.
-	totalBytes, limit := m.openWatchBytes+m.connectionCount*connectionOverheadBytes, min(m.limitBytes/8*7, m.memoryBudget.GetWatchLimit())
-	if heldBytes := holder.watches.usedBytes; r.connection.withdrawsWatches() && !budget.IsWithinShare(heldBytes+watchBytes, totalBytes, limit) {
-		return kv.Errorf(kv.CodeQuotaExceeded, "too many watches: with the connections they take %d of a server's %d bytes, and "+
-			"those of %s, which take %d, may not exceed what remains free", totalBytes, limit, holder.describeHolder(), heldBytes)
+	totalBytes, limit := m.openWatchBytes+m.connectionCount*connectionOverheadBytes, m.getWatchLimit()
+	maxHeldBytes := math.MaxInt
+	if state == watchDormant {
+		maxHeldBytes = limit / dormantHeadroomDivisor
 	}
-	return m.checkLongLived(holder, holder.measureLongLivedBytes(), addedBytes, math.MaxInt)
+	heldBytes := min(holder.watchBytes, maxHeldBytes) + watchBytes
+	if r.connection.withdrawsWatches() && !budget.IsWithinShare(heldBytes, totalBytes, limit) {
+		return kv.Errorf(kv.CodeQuotaExceeded, "too many watches: with the connections they take %d of a server's %d bytes, and "+
+			"those of %s, which take %d, may not exceed what remains free", totalBytes, limit, holder.describeHolder(), holder.watchBytes)
+	}
+	// A holder's paused watches, each with a feed, count against its own new ones, so that together they stay within its share.
+	// Beyond it, a new watch replaces a dormant one, which has probably ended.
+	pausedBytes := holder.reservedBytes + holder.measureDormantBytes()
+	needsReplacement := state == watchNew && pausedBytes > 0 && !budget.IsWithinShare(heldBytes+pausedBytes, totalBytes+2*pausedBytes, limit)
+	replacedBytes := min(watchBytes, holder.measureDormantBytes())
+	if needsReplacement && replacedBytes == 0 {
+		return kv.Errorf(kv.CodeOverloaded, "the watches of %s that are between two requests take %d bytes, the rest of its share",
+			holder.describeHolder(), pausedBytes)
+	}
+	err := m.checkLongLived(holder, min(holder.measureLongLivedBytes(), maxHeldBytes), watchBytes, math.MaxInt)
+	if err == nil && needsReplacement {
+		holder.replacedBytes += replacedBytes
+	}
+	return err
 }
 
 // checkMemory applies the budget that all tables share to addedBytes more of holder, against which heldBytes count.

@@ -122,7 +122,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.hasPartialSource = options.HasPartialPolicy
 	options.Group.servers = append(options.Group.servers, s)
 	s.memory = &memoryLedger{memoryBudget: cmp.Or(options.Memory, budget.New(nil)), limitBytes: cmp.Or(options.PendingBytes, DefaultPendingBytes)}
-	s.memory.userShares, s.memory.expiryTimer = map[uint32]*share{}, loop.NewTimer(func() { s.memory.expireShares(s.connections.open, loop.Now()) })
+	s.memory.userShares, s.memory.expiryTimer = map[uint32]*share{}, loop.NewTimer(func() { s.memory.expireShares(loop.Now()) })
 	s.Waiters = newWaiterTable(head, s.memory)
 	if broker != nil {
 		s.Waiters.onWait = broker.SchedulePull

@@ -22,7 +22,7 @@ const (
 // watchTable serves Watch requests. All requests for one target share a feed, and a broker's feed has
 // one request to its parent, so a change is sent once on each link, and only where it is watched.
 //
-// A server keeps nothing for a watcher between two requests, except for a reservation in its holder's share.
+// A server keeps nothing for a watcher between two requests, except for a count in the pausedWatchTable.
 type watchTable struct {
 	loop    event.Loop
 	head    *Head
@@ -34,6 +34,7 @@ type watchTable struct {
 	broker      BrokerBackend
 	comparisons *comparisonTable
 	queue       *watchQueue
+	paused      *pausedWatchTable
 
 	feeds map[kv.WatchTarget]*feed
 	index feedIndex // of feeds
@@ -54,7 +55,8 @@ type retainedStep struct {
 type watcher struct {
 	request *Request
 	message *wire.Watch
-	cost    int
+	paused  *pausedWatchTable
+	key     pausedWatchKey
 	// isWithdrawn is set if its sender will not repeat it.
 	isWithdrawn bool
 	// feed is set while the request waits for a change, at index of its watchers.
@@ -67,7 +69,7 @@ func newWatchTable(loop event.Loop, head *Head, memory *memoryLedger, waiters *W
 ) *watchTable {
 	t := &watchTable{
 		loop: loop, head: head, memory: memory, waiters: waiters, watch: watch, pollsParent: broker != nil, broker: broker,
-		feeds: map[kv.WatchTarget]*feed{},
+		feeds: map[kv.WatchTarget]*feed{}, paused: newPausedWatchTable(loop, memory),
 	}
 	t.queue = &watchQueue{newWorkQueue(loop, background, maxLargeWatchBytes, (*connection).hasWatchBacklog), t.dispatch}
 	t.comparisons = newComparisonTable(loop, memory, t.queue, watch)
@@ -90,19 +92,17 @@ func (t *watchTable) serveWatch(r *Request, message *wire.Watch) {
 	if !r.proceed(message.Target.Validate()) || !r.proceed(kv.CheckLimit("start key size in bytes", len(message.Start), kv.MaxKeyBytes)) {
 		return
 	}
-	cost, feedBytes := measureWatch(message.Target), 0
+	key, feedBytes := t.paused.buildKey(r.holder, message.Target), 0
 	if message.Until == 0 && t.feeds[message.Target] == nil {
-		feedBytes = cost
+		feedBytes = key.cost
 	}
-	if !r.proceed(t.memory.checkWatch(r, cost, feedBytes)) {
+	if !r.proceed(t.memory.admitWatch(r, t.paused.getState(key), key.cost, feedBytes)) {
 		return
 	}
-	w := &watcher{request: r, message: message, cost: cost}
-	r.addCost(-w.cost)
-	t.memory.reserveWatch(r.holder, cost, feedBytes)
-	if c.withdrawsWatches() {
-		t.memory.openWatchBytes += w.cost
-	}
+	w := &watcher{request: r, message: message, paused: t.paused, key: key}
+	r.addCost(-key.cost)
+	t.paused.removeWatch(key)
+	t.memory.chargeWatch(r, key.cost)
 	if c.watchers == nil {
 		c.watchers = map[uint64]*watcher{}
 	}
@@ -112,18 +112,20 @@ func (t *watchTable) serveWatch(r *Request, message *wire.Watch) {
 
 // release is called when the request finishes.
 func (w *watcher) release() {
-	c, memory := w.request.connection, w.request.table.memory
-	holder, hasEnded := w.request.holder, w.isWithdrawn || c.isClosed && !c.isBroker()
-	memory.releaseReserved(holder, &holder.watches, w.cost, hasEnded)
-	if c.withdrawsWatches() {
-		memory.openWatchBytes -= w.cost
+	c := w.request.connection
+	w.request.table.memory.chargeWatch(w.request, -w.key.cost)
+	switch {
+	case c.isBroker() && w.isWithdrawn:
+		// A broker also closes a feed whose consumers only pause.
+		w.paused.addWatch(w.key, watchDormant)
+	case c.isBroker() || !w.isWithdrawn && !c.isClosed:
+		w.paused.addWatch(w.key, watchReserved)
 	}
 	if delete(c.watchers, w.request.id); len(c.watchers) == 0 {
 		c.watchers = nil // A map does not shrink.
 	}
 	if f := w.feed; f != nil {
 		f.removeWatcher(w)
-		f.isAbandoned = hasEnded && len(f.watchers) == 0
 	}
 }
 
@@ -138,7 +140,6 @@ func (t *watchTable) dispatch(w *watcher) {
 	if isNew {
 		f = t.openFeed(w.message, w.request.holder)
 	}
-	f.isAbandoned = false
 	// A new feed has no changes.
 	if !t.queue.admitReply(w, f.measureChangesAfter(w.message.Since)) {
 		f.restartIdleTimer()
@@ -192,7 +193,7 @@ func (t *watchTable) openFeed(message *wire.Watch, opener *share) *feed {
 	})
 	t.feeds[f.target] = f
 	t.index.setFeed(f.target, f)
-	t.memory.takeReserved(&opener.feeds, f.getCost())
+	t.memory.chargeFeed(opener, f.getCost())
 	return f
 }
 
@@ -201,9 +202,7 @@ func measureWatch(target kv.WatchTarget) int { return requestOverheadBytes + len
 
 func (f *feed) getCost() int { return measureWatch(f.target) }
 
-func (f *feed) releaseCost() {
-	f.memory.releaseReserved(f.opener, &f.opener.feeds, f.getCost(), f.isAbandoned)
-}
+func (f *feed) releaseCost() { f.memory.chargeFeed(f.opener, -f.getCost()) }
 
 // closeFeed leaves a feed charged while its request to the parent refers to it.
 func (t *watchTable) closeFeed(f *feed) {
