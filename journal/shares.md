@@ -18,10 +18,27 @@ In a server, a holder is a restricted user, or else one connection. A request is
 | Separate pools for watches and requests, each halved | Rejected by arithmetic: 22,000 watches of one user would need a pool of 46 MiB on a leaf |
 | The user in every `Read` and `Commit` to a parent | Not built: these merge across users and are the hot path. They are short, and wait in the leaf's fair queue |
 | A flag from the client for a repeated watch | Rejected: older clients lack it, and it gives no memory back to a watch whose place was taken |
-| A reservation of the share's recent peak (kept) | Works for every client, and survives a change of parent at the leaf. Its first version let a new watch take the request's part of a watch that was between two requests: the table-driven test found that at a member |
+| A reservation of the share's recent peak, for 1 to 2 minutes | Replaced: see [Paused watches](#paused-watches) |
 | Discounting the largest holder when the gateway lowers the limit | Rejected: several small holders block the others in the same way. The limit now stays above what was admitted before |
 
 The separate bounds on watches and on awaited keys in `watch.go` and `keywait.go` are deleted, and so are the different formulas for restricted users and full access.
+
+## Paused watches
+
+A watch that ends after a reply sends nothing, so a server cannot tell it from one with a slow consumer. The first design reserved a share's peak for up to two minutes, and guessed from connections and feeds what had ended.
+It [stalled other users](bugs/ended-watches-stall-other-user.md) and [dropped live reservations](bugs/local-command-ends-watches-below-relay.md).
+`pausedWatchTable` instead counts paused watches by holder and target, and separates holding memory from being established:
+
+| Time since the last request | Holds memory | The next request needs |
+|---|---|---|
+| Up to 2.5 to 5 s, while its feed lives | Yes | Nothing |
+| Up to a minute more, also after a child broker's withdrawal | A record of 80 bytes | Free memory, and beyond its share it leaves a sixteenth |
+| Longer | No | Room in its share |
+
+A holder's paused watches count against its own new ones, or else slow consumers could collect more than a share. Beyond the share, a new watch replaces a dormant one.
+
+This gives up one guarantee of the first design. If one user's 22,000 watches all pause for over 5 s, and another opens 22,000 meanwhile, both do not fit, and some of the first end with `ErrQuotaExceeded`.
+Keeping their memory is what stalled the newcomer. A retriable error would leave them without changes and without an error. A withdrawal after the last reply would need new clients.
 
 ## The list
 
@@ -31,7 +48,7 @@ Another, on one of those leaves and on a 25th, must then get no error from one a
 | Resource | Node | Divided by | Test |
 |---|---|---|---|
 | Memory of requests, connections, key waits and comparisons | All | The rule, by user. At a parent, key waits and comparisons by the named user | Table |
-| Watches and feeds | All | The rule, with a reservation | Table |
+| Watches and feeds | All | The rule, for new watches | Table |
 | Barrier calls | All | The rule, by the named user; 16,384 names for each holder on a leaf | Table |
 | Reads that wait for a version | All | As requests. At a parent by child; the highest version is refused first, so a committed one passes | Table |
 | Wide reads: fetches and unwritten replies | All | Turns by share; half of the output | Table for fetches; unit test and scenario for output |
@@ -42,7 +59,7 @@ Another, on one of those leaves and on a 25th, must then get no error from one a
 | Redis memory | Leaf | Users take turns beyond the pool, and stalled connections are evicted, those of the largest user first. It leaves 4 MiB to new requests | Unit tests, scenario |
 | Rate queues | Broker | The rule | Unit test |
 | Partly received requests | All | Half for a restricted user | Unit tests |
-| Pins: number and bytes | Member | The rule; eviction from the largest user | Unit tests, scenario |
+| Pins: number and bytes | Member | The rule for their number; eviction from the largest user for their bytes | Unit tests, scenario |
 | Replays of unpublished versions | Member | Fair queue, 8,192 for each user, now also for watches | Unit tests of exact reads |
 | Staged large commits | Leader | The rule | Unit tests |
 | Leases, keys with a lifetime, open rounds | State | The rule, by user or grant | Unit tests |
