@@ -1,6 +1,8 @@
-# A failover expires the pins of a user beyond its share (open)
+# A failover expires the pins of a user beyond its share
 
 - **Found by:** a model as tester.
 - **Symptom.** A user has seven admitted snapshot handles, which grow to retain 940 of the members' 1,355 MB. Its client fails over to a broker below another member, and one handle then gets `ErrSnapshotExpired`. With release 0.9.0 all survive.
 - **Cause.** An adopted pin has no request at that member, so `History.pinComputed` passes its renewal to `pinSet.checkShare` as a new pin, which refuses it by bytes.
-- **Test.** The scenario of this name, which is expected to fail. It writes about 3 GB, and runs only by name.
+- **Fix.** That of [other-user-writes-refuse-listing](other-user-writes-refuse-listing.md): bytes refuse no pin.
+- **Test.** The scenario of this name. It writes about 3 GB, and runs only by name.
+- **Cost.** None. As in release 0.9.0, the renewal of an adopted pin still counts against the user's number of pins at that member.
