@@ -240,6 +240,34 @@ func TestPowerLossWithOneCorruptDiskRecoversAndRetainsFiles(t *testing.T) {
 	}
 }
 
+func TestCorruptMemberRetainsFilesOnlyIfMajorityHasRebootedSince(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		s := newLossSetup(t, 1)
+		learner := s.members[3]
+		s.commitWithoutStaleVoter()
+		s.world.Run(time.Second)
+		learner.kill(false)
+		learner.corruptFiles("checkpoint")
+		for _, m := range []*testMember{s.leader, s.follower} {
+			if m.kill(false); isRolledBack {
+				m.witness, m.disk = vfs.NewMem(), s.oldDisks[m]
+			}
+		}
+		for _, m := range s.members[:3] {
+			m.mayDiverge = isRolledBack
+			m.start()
+		}
+		s.waitForLeader()
+		s.world.Run(2 * time.Second)
+		learner.mayDiverge = isRolledBack
+		learner.start()
+		s.waitUntil("the learner serves", func() bool { return learner.health.IsServing })
+		if _, err := learner.disk.Stat("/data/quarantine-1"); (err == nil) != isRolledBack {
+			t.Errorf("the stat of the quarantine returned %v, expected that it exists: %t", err, isRolledBack)
+		}
+	}
+}
+
 func TestDroppedFrameDoesNotVouchBesideEmptyDisk(t *testing.T) {
 	s := newLossSetup(t, 0)
 	s.commitWithoutStaleVoter()

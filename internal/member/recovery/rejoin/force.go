@@ -158,12 +158,14 @@ func (m *Machine) adoptSuccessorStore(output *Output) bool {
 // joinStore discards the log, and starts a recovery in the store of other.
 func (m *Machine) joinStore(other State, output *Output) {
 	state := other.copyStore()
-	if m.config.Remnant.Store == state.Store {
+	hasRemnant := m.config.Remnant.Store == state.Store
+	if hasRemnant {
 		state.Committed = m.config.Remnant.Committed
 	}
+	// A log of a later epoch than the Remnant comes from a recovery, which may have continued old disks without that entry.
 	recoveredCount := 0
 	for _, a := range m.listVoterAnswers() {
-		if a.isRecovered && a.disk.Store == state.Store {
+		if a.isRecovered && a.disk.Store == state.Store && (!hasRemnant || ExtractEpoch(a.disk.Last.Term) <= ExtractEpoch(state.Committed.Term)) {
 			recoveredCount++
 		}
 	}
