@@ -7,6 +7,7 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/event/simulated"
+	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
 )
 
@@ -65,6 +66,30 @@ func TestTimelyReplyReplacesAProbe(t *testing.T) {
 		runAfter(test.idleTime, func() { l.isSlowerThan(test.limit) })
 		if hasProbed := l.lastID > 1; hasProbed != test.expectsProbe {
 			t.Errorf("%s: hasProbed is %t, expected %t", name, hasProbed, test.expectsProbe)
+		}
+	}
+}
+
+func TestOnlyABulkLinkWaitsForThePeersInputBudget(t *testing.T) {
+	for name, test := range map[string]struct {
+		kind       linkKind
+		frameBytes int
+		expected   time.Duration
+	}{
+		"budgeted frame":                 {bulkLink, transport.MaxUnbudgetedFrameBytes + 1, inputBudgetTimeout},
+		"unbudgeted frame":               {bulkLink, transport.MaxUnbudgetedFrameBytes, stalledProbeTimeout},
+		"budgeted frame on a parentLink": {parentLink, transport.MaxUnbudgetedFrameBytes + 1, stalledProbeTimeout},
+	} {
+		loop := simulated.NewWorld(1).NewProcess(event.Peer{Name: "relay"}).NewLoop()
+		l := &Link{dialer: &dialer{loop: loop}, kind: test.kind, conn: discardingConn{}, calls: map[uint64]pendingCall{}}
+		p := &l.progress
+		p.recordSentFrame(test.frameBytes)
+		l.sendProbe()
+		for !p.isStalled() {
+			p.recordHeartbeat(p.updateTime + server.HeartbeatInterval)
+		}
+		if age := p.measureProbeAge(); age < test.expected || age >= test.expected+server.HeartbeatInterval {
+			t.Errorf("%s: the link stalled at a probe age of %v, expected %v", name, age, test.expected)
 		}
 	}
 }
