@@ -164,6 +164,8 @@ Models listed these while they tested the release's fixes. They come from readin
 
 **Speed**
 
+- In the first seconds of an outage, the search and the [path checks](path-checks.md#links-to-the-members-in-an-outage) of each leaf dial every member, and a peer's dial waits behind those handshakes. The checks' requests are not paced. Neither was measured at full size.
+- A broker still returns to a parent that loses only large replies if the fault is on a relay's uplink, the lost reply was no fetch's, or its version has expired.
 - One handover chose a follower with 17 to 44% of steal time (seen). The [rule against repeated handovers](slow-leader.md) is not measured at full size.
 - With three members, a fence of 1M ranks makes only 300,000 ranks a second, at 183 MB/s and with 35% of the leader idle. The leader stops serving a start's reads after a second (seen).
 - At full size, a handover stalled a fence for 3 s, one follower served 1.7M keys a second and another 0.2M, and 2,022 calls failed on three quiet machines at 75% of the target ([seen](where-the-time-goes.md#what-stands-in-the-way)).

@@ -35,6 +35,22 @@ The failure outlasts a new connection to the same peer, which a broker makes at 
 A reply can have about 1 MiB. So the fetch follows only a passed ReadIndex and renewal, a link has one open at most, and an alternative gets it only until it first passes.
 The alternative must deliver it within the check's timeout. A refusal by admission control is no symptom.
 
+The check before a return repeats a fetch that was open when a link to that parent closed. Without that, a child returned to a parent that drops large packets towards it, and moved 11 times in 50 s.
+
+## Links to the members in an outage
+
+Each leaf whose clients wait keeps a standby link to every member.
+
+| Resource | With 20,000 leaves |
+|---|---|
+| Connections | At most two for each leaf, with its search. A member's serving loop admits 65,536, and peers use another loop. The unit allows 262,144 descriptors |
+| Memory | A connection took 21 kB of heap for both ends together, without the server's state for it |
+| Handshakes | Peers share the listener. On five busy cores that ran both ends, 6,000 dials took 2.3 and 2.5 s, and a peer's dial waited 1.0 and 1.7 s behind them |
+
+The checks redialed a member that was down about every 2 s, so a restarted member got every leaf's handshake just when it needed its peers.
+A closed link is now redialed after the period of the paced search, which gives a member about 1,000 dials a second from all checks. In a minute, one of 12,100 leaves sends a dead member 32 packets in place of 146.
+The first dial is not paced, since a leaf whose relays stay cut off must find the majority within its leases' TTL. After a lost link, that can now take up to 1.5 periods: 18 s at 12,100 leaves.
+
 ## Wrong guesses
 
 - **One passed check of an alternative is enough.** In `TestOverloadedStoreCommitsAtItsCapacity`, every path worked for a moment at each handover. Most leaves then moved to one member, and commits fell from about 900 a second to 469 to 535, in 4 of 4 seeds.
@@ -47,6 +63,7 @@ The alternative must deliver it within the check's timeout. A refusal by admissi
 
 - A healthy broker sends no check. Each reply costs two more comparisons.
 - The leader, and a member for a broker below a relay, must pass within 0.5 s. A broker whose usual parents all fail therefore stays while commits take longer than that.
-- The check before a return repeats no fetch, because that would stall a faulty relay's uplink every few seconds. So a broker returns to a parent that loses only large replies, and leaves again when the next one fails.
+- The check before a return repeats no fetch that a relay refused, because that would stall the relay's uplink every few seconds. So a leaf returns to a relay whose uplink alone is faulty, and leaves again when the next large fetch fails.
+  It also returns once the version of a lost fetch of nodes has expired.
 - A watch's page is not repeated. If it silences the bulk link, the checks find the fault only if that drops their padding too.
 - An arrival that is lost without an error starts checks only at its timeout, after 4 s.

@@ -68,6 +68,8 @@ type scriptedMember struct {
 
 	fetchedNodeCount, readKeyCount, keyWaitCount, commitCount, confirmCount int
 	arrivals                                                                []*wire.ArrivalSets
+	// onAccept, if set, observes each new connection.
+	onAccept func(event.Peer)
 	// onArrival, if set, answers arrivals in place of an immediate release.
 	onArrival func(*wire.ArrivalSets, func(*wire.ArriveReply, error))
 }
@@ -80,6 +82,9 @@ func (w *testWorld) startMember(name string, store kv.StoreID) *scriptedMember {
 	m.server = server.New(m.loop, m, server.Options{Logger: discardLogger})
 	m.server.SetStore(store, m.getSnapshot(0), 1)
 	m.loop.Listen(event.ServiceStore, func(conn event.Conn, peer event.Peer) event.Handler {
+		if m.onAccept != nil {
+			m.onAccept(peer)
+		}
 		if peer.Name == m.filteredPeerName {
 			conn = &outputFilter{Conn: conn, member: m}
 		}

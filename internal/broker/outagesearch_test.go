@@ -26,12 +26,11 @@ func newLargeClusterFixture(t *testing.T) *largeClusterFixture {
 	f := &largeClusterFixture{testWorld: newTestWorld(t)}
 	for _, name := range fixtureMemberNames {
 		member := f.startMember(name, 1)
-		member.loop.Listen(event.ServiceStore, func(conn event.Conn, peer event.Peer) event.Handler {
+		member.onAccept = func(peer event.Peer) {
 			if peer.Name == "leaf" {
 				f.leafDialCount++
 			}
-			return member.server.Accept(conn, peer)
-		})
+		}
 		f.members = append(f.members, member)
 	}
 	for _, name := range fixtureRelayNames {
@@ -65,6 +64,19 @@ func (f *largeClusterFixture) expectMoveToMember(timeout time.Duration) {
 	if elapsed := f.Now() - startTime; elapsed > timeout || !slices.Contains(fixtureMemberNames, f.leaf.GetStats().ParentName) {
 		f.t.Errorf("the parent is %q after %v, expected a member within %v", f.leaf.GetStats().ParentName, elapsed, timeout)
 	}
+}
+
+// countLeafPackets runs for duration, and returns how many packets the leaf has sent to peerName meanwhile.
+func (f *largeClusterFixture) countLeafPackets(peerName string, duration time.Duration) (packetCount int) {
+	drawLatency := f.NetworkLatency
+	f.NetworkLatency = func(from, to string) time.Duration {
+		if from == "leaf" && to == peerName {
+			packetCount++
+		}
+		return drawLatency(from, to)
+	}
+	f.Run(duration)
+	return packetCount
 }
 
 // Redis clients time out after 4 s.
@@ -105,15 +117,8 @@ func TestLeafOfALargeClusterRarelyDialsRelaysWhileMembersAreDown(t *testing.T) {
 	for _, member := range f.members {
 		member.process.Kill(false)
 	}
-	packetCount, drawLatency := 0, f.NetworkLatency
-	f.NetworkLatency = func(from, to string) time.Duration {
-		if from == "leaf" && to == "second" {
-			packetCount++
-		}
-		return drawLatency(from, to)
-	}
 	// A dial takes a few packets.
-	if f.Run(time.Minute); packetCount > 30 {
+	if packetCount := f.countLeafPackets("second", time.Minute); packetCount > 30 {
 		t.Errorf("the leaf sent %d packets to another relay in a minute, expected those of about 5 dials", packetCount)
 	}
 }

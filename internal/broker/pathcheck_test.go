@@ -226,6 +226,35 @@ func TestBrokerLeavesParentWithSilentBulkLink(t *testing.T) {
 	w.expectParentState(leaf, "second", 2)
 }
 
+func TestBrokerReturnsOnlyOnceLargeRepliesArrive(t *testing.T) {
+	for _, name := range []string{"keys", "nodes", "value"} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestWorld(t)
+			request := w.startLargeValueMembers("first", "second")[name]
+			w.members[0].filteredPeerName = "leaf"
+			leaf := w.startBroker("leaf", broker.Config{}, "first", "second")
+			w.connect("leaf").retryRequest(request, 15*time.Second)
+			w.Run(time.Minute)
+			w.expectParentState(leaf, "second", 2)
+			w.members[0].filteredPeerName = ""
+			w.Run(time.Minute)
+			w.expectParentState(leaf, "first", 3)
+		})
+	}
+}
+
+func TestLeafWithWaitingClientRarelyRedialsDeadMembers(t *testing.T) {
+	f := newLargeClusterFixture(t)
+	for _, member := range f.members {
+		member.process.Kill(false)
+	}
+	f.connect("leaf").repeatRequest(makeRenewal())
+	// The search and the checks each dial about 5 times, and a dial takes a few packets.
+	if packetCount := f.countLeafPackets("a", time.Minute); packetCount > 60 {
+		t.Errorf("the leaf sent %d packets to a dead member in a minute, expected those of about 10 dials", packetCount)
+	}
+}
+
 func TestRelayMovesToLeaderIfItsOnlyFollowerDropsLargeReplies(t *testing.T) {
 	for _, name := range []string{"keys", "nodes"} {
 		t.Run(name, func(t *testing.T) {

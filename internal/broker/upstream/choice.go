@@ -305,7 +305,7 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		u.parent, u.leader, u.rebalanceCount, u.outage, u.paths.failure = l, leader, 0, outageSearch{}, failure
 		u.recordQuorumTime()
 		u.standbys.clearGains()
-		u.standbys.standbys[l.parentIndex].stallCount = 0
+		u.standbys.standbys[l.parentIndex].stallCount, u.standbys.standbys[l.parentIndex].nextDialTime = 0, 0
 		u.scheduleRebalance()
 		u.config.Logger.Info("connected to parent", "parent", l.GetParentName(), "store", l.store.String(),
 			"version", welcome.Head.Root.Version, "reason", reason.String())
@@ -426,6 +426,7 @@ func (u *Upstream) removeLink(l *Link, reason error) {
 		u.recordBulkLoss(l, reason)
 	case u.standbys.standbys[l.parentIndex].link:
 		u.standbys.standbys[l.parentIndex].link = nil
+		u.delayMemberRedial(l, reason)
 	case u.rootless:
 		u.rootless = nil
 	default:

@@ -1,6 +1,9 @@
 package upstream
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // searchInterval separates the searches of all leaves together, while their parents have no majority.
 const searchInterval = time.Millisecond
@@ -24,6 +27,15 @@ func (u *Upstream) pauseSearch() {
 	now, period := u.loop.Now(), u.measureSearchPeriod()
 	if period > 0 && u.parent.getHealth() == withoutQuorum && now >= u.outage.resumeTime {
 		u.outage.resumeTime = now + u.addJitter(period)
+	}
+}
+
+// delayMemberRedial takes a standby link that has closed. The path checks of all leaves would otherwise redial a member every
+// few seconds while it is down or behind with handshakes, which its peers need too.
+func (u *Upstream) delayMemberRedial(l *Link, reason error) {
+	if period := u.measureSearchPeriod(); period > 0 && u.parent != nil && u.parent.IsToRelay() && !l.IsToRelay() && !errors.Is(reason, errIdle) {
+		state := &u.standbys.standbys[l.parentIndex]
+		state.nextDialTime = max(state.nextDialTime, u.loop.Now()+u.addJitter(period))
 	}
 }
 

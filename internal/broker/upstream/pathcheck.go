@@ -163,6 +163,10 @@ func (u *Upstream) ObserveFailedRead(l *Link, version uint64, err error, copyReq
 		return
 	}
 	name, request := l.GetParentName(), copyRequest()
+	// A refusal is not repeated before a return: the fault is beyond the peer, where the reply would stall its other clients.
+	if l.isClosed {
+		u.standbys.standbys[l.parentIndex].lostRead = request
+	}
 	m.isReadSymptomDeferred = true
 	u.loop.Defer(func() {
 		m.isReadSymptomDeferred = false
@@ -274,10 +278,11 @@ func (u *Upstream) checkCandidate(candidate *Link) {
 		return
 	}
 	state.isCheckingCandidate = true
-	u.standbys.openLink(index).checkPath(pathCheck{timeout: lateLinkLatency + 2*u.findLowestBaseline(), isPadded: true}, func(hasPassed bool) {
+	l := u.standbys.openLink(index)
+	l.checkPath(pathCheck{lateLinkLatency + 2*u.findLowestBaseline(), true, state.lostRead, func(error) bool { return !l.isClosed }}, func(hasPassed bool) {
 		state.isCheckingCandidate = false
 		if hasPassed {
-			state.isSuspect = false
+			state.isSuspect, state.lostRead = false, nil
 			checked := u.dialCheckedParent(index)
 			if checked.minVersion = candidate.minVersion; isFaster {
 				u.faster = checked

@@ -53,6 +53,8 @@ type standby struct {
 	leaveTime time.Duration
 	// isSuspect is set from when this broker leaves the node, or the node fails Link.checkPath as an alternative, until it passes.
 	isSuspect bool
+	// lostRead, which may be nil, is a fetch that was open when a link to the node closed. The check before a return repeats it.
+	lostRead wire.Request
 	// stallCount counts the links that were closed for stalled checks since the node was last the parent.
 	stallCount int
 	// isCheckingCandidate belongs to Upstream.checkCandidate.
