@@ -71,6 +71,17 @@ func (l *launcher) handleSuspensions(ctx context.Context, notices <-chan os.Sign
 
 // updateLease moves the keys to a lease with the TTL that s needs. The state is suspendedState whenever the node key has the long lease.
 func (l *launcher) updateLease(ctx context.Context, s *suspension) error {
+	if s.remainingTickCount > 0 && !s.hasLongLease {
+		// A launcher of 0.9.0 or earlier has no state, and would not notice this one's death under the long lease.
+		previousIndex := (l.NodeIndex + l.Layout.nodeCount - 1) % l.Layout.nodeCount
+		states, err := l.session.GetMany(ctx, []string{l.formatName(formatWatcherName(previousIndex))})
+		if err != nil {
+			return err
+		}
+		if len(states[0].Value) == 0 {
+			s.remainingTickCount = 0
+		}
+	}
 	isStopExpected, ttl := s.remainingTickCount > 0, l.getLeaseTTL()
 	if isStopExpected {
 		ttl = max(ttl, suspensionTTL)
