@@ -136,12 +136,13 @@ Models listed these while they tested the release's fixes. They come from readin
 **Loss or wrong answers**
 
 - Garbled last frames on a majority still look like a power loss, unless [one bit or the padding](recovery-evidence.md) is wrong.
-- A received checkpoint that does not fit beside the state is installed without the comparison of timelines. `force-recover` misses a conflict whose index is compacted.
-- A spare with a corrupt checkpoint deletes its files beside a recovered majority that lacks its commit.
+- A received checkpoint that does not fit beside the state is installed without the comparison of timelines. `force-recover` misses a conflict whose index is compacted (seen in a simulated cluster): it accepts beside the running holder, whose log stays in quarantine.
+- A member with a corrupt checkpoint [retains its files](bugs/corrupt-learner-deletes-last-copy.md) beside a recovered majority that lacks its commit, but halts nothing (seen in a simulated cluster).
+- `force-recover` can run beside a serving majority if a former voter's name is being added again (seen in its enumeration; also in 0.9.0).
 - Members of 0.9.0 ignore a halt, so during an upgrade `force-recover` may refuse because they have a leader.
 - Commits between a divergence and the next comparison of digests are acknowledged.
 - A mistakenly bootstrapped sole voter that the live voters cannot reach still [executes a scheduler's commands](bugs/job-end-reaches-stray-sole-voter.md).
-- If the grant of a lock's name becomes read-only while its lease has a key elsewhere, `lock` kills its program only when the key expires, so that may briefly overlap the next holder.
+- Below feature level 8, and with clients of 0.9.0, [a read-only grant](bugs/read-only-grant-gives-lock-two-holders.md) can still let a lock's holders overlap.
 - A prefix's next user may briefly see the previous user's waits on a lagging broker.
 
 **Availability**
@@ -151,7 +152,13 @@ Models listed these while they tested the release's fixes. They come from readin
 - A lease of 5 s ended once beside commits of 99,000 prefix deletions, and once in a mixed load with kills under 1 GiB (seen).
 - One commit with 32 MiB of [conditions on absent keys](bugs/absent-key-conditions-undercounted.md) can hold the members for about 2 s. Under 1 GiB and load, a restarted member was still unreachable after 5 to 10 s (seen twice).
 - Log time continues while a member's commits [wait for memory](../docs/memory.md#near-the-limit), so a lease can expire then.
-- `revoke_lease(id)` ends a lock's waiter only at its next renewal. In C, `close` from a signal handler during the lock's own commit waits its whole timeout, and leaves that key.
+- `revoke_lease(id)` ends a lock's waiter only at its next renewal.
+- `member remove NEW`, meant to withdraw a replacement, removes a voter if the leader has just completed that. A replacement that was refused for memory stays recorded, so the leader completes it later.
+- Below feature level 8, a leader remembers the old voter of a withdrawn replacement. If that voter fails later beside a spare, it is removed, and does not become a spare.
+- With a follower of 0.9.0, a leader whose port drops large packets stays, and puts fail while the fault lasts (seen).
+- A leaf whose relays stay cut off, and whose links to the members were lost, can need 18 s to find the majority among 12,100 leaves.
+- A shared feed stays charged to the user who opened it. The number of deduplication records, reads at a parent, and adopted pins are not divided by user.
+- A log message of PMIx during the helper's start disables it (seen with a relocated library). A rate can make a launcher's keys miss the 2 s before Slurm's SIGSTOP.
 - Refused costly commits have no queue, and all users with full access share one backlog.
 - A voter whose link is slower than the log falls behind again after its checkpoint. A shortage of memory still aborts a backup.
 - `recovery-deletes-last-copy-of-commit` once took 17 s under load, as if refused, and not again in 166 runs. `force-recover` at once after two lost disks was refused, because the old leader had not stepped down (seen once).
@@ -178,10 +185,6 @@ Models listed these while they tested the release's fixes. They come from readin
 **Preemption**
 
 - `scancel --signal=USR1` reaches a program twice, and a launcher of 0.9.0 can end the grace period of newer ones. Neither [has a safe fix](sigterm-without-stopping.md#limits).
-
-**Other**
-
-- Code that served only nodes of 0.8.0 remains: a few branches below `RevisionCapacity` in internal/broker.
 
 ## Verdicts on leads of release 0.9.0
 

@@ -57,3 +57,15 @@ Each release ran under its own generator. No call failed, and no answer was wron
 | 200,000 ranks with `Fence` in 1.1 s | Their reads alone take 1.3 to 1.5 s, with all cores busy and a flat profile: [fence-timeline.md](fence-timeline.md), [striped-fetches.md](striped-fetches.md) |
 | With `Put` in 2.2 s, and others within 50 ms | One window paces both. The smaller one gave 2.6 s and 51 ms, and the larger 2.4 s and 89 ms |
 | A first run of `dense` like the later ones | The history grows faster than a host supplies untouched pages: [cold-memory.md](cold-memory.md). [Thinning it](history-thinning.md) made old versions slow to read |
+
+## The cost of the fixes of hangs, shares and operator tools
+
+Three alternating runs each on an idle machine of 32 cores, from "docs: give the figures at full size, and list the collapse of reads" to "scenarios: expect twelve fixed cases to pass".
+The first run of the earlier build had much steal time. No call failed. The later change to paused watches was not timed.
+
+| Figure | Before | After |
+|---|---|---|
+| `jobs` at `local`: handoff p99, ms | 16.5, 6.5, 6.1 | 7.0, 6.1, 6.2 |
+| `saturate` at `dense`: thousand commits a second | 375, 418, 410 | 389, 410, 405 |
+| The same: million reads a second | 6.7, 9.6, 9.9 | 9.3, 10.3, 9.8 |
+| `exchange` at `dense`, s | 4.2, 2.4, 2.3 | 2.7, 2.4, 2.3 |

@@ -62,6 +62,19 @@ func prepareMember(command *cobra.Command, member config.Member) error {
 	return syncDirectories(directory)
 }
 
+// raiseLearnerRole gives member's entry in the cluster file the role of member, if it is that of a plain learner. It precedes
+// the request, because the leader may promote the member after the command has ended, and a forced recovery ignores such entries.
+func raiseLearnerRole(command *cobra.Command, member config.Member) error {
+	return config.EditMembers(getClusterFile(command), func(members []config.Member) ([]config.Member, error) {
+		for index, listed := range members {
+			if listed.Name == member.Name && listed.IsLearner && !listed.IsSpare {
+				members[index].IsLearner, members[index].IsSpare = member.IsLearner, member.IsSpare
+			}
+		}
+		return members, nil
+	})
+}
+
 // recordRoles gives the entries of the cluster file their roles in result, and drops that of retiredName. A restore and a forced recovery count its voters.
 // It keeps the entry of a learner that is not changedName, which may be on its way to become a voter.
 func recordRoles(command *cobra.Command, result adminclient.ChangeResult, changedName, retiredName string) {

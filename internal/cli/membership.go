@@ -48,7 +48,9 @@ to repeat. The other nodes learn of the member from the store.`,
 			added.IsLearner, added.IsSpare = true, *isSpare
 		}
 		if err == nil && added.IsSpare {
-			_, err = admin.ListMemberNames(ctx)
+			if _, err = admin.ListMemberNames(ctx); err == nil {
+				err = raiseLearnerRole(command, added)
+			}
 		}
 		if err == nil && arguments[0] != added.Name {
 			err = prepareMember(command, added)
@@ -142,8 +144,11 @@ func prepareReplacement(ctx context.Context, command *cobra.Command, admin *admi
 	if !slices.Contains(memberNames, oldName) && (!slices.Contains(memberNames, successor.Name) || err != nil && !cluster.HasDenial(oldName)) {
 		return successor, fmt.Errorf(`%q is not a member: see "rootcast status", or use "rootcast member add"`, oldName)
 	}
-	if err == nil && !isListed {
+	if err == nil && (!isListed || successor.IsLearner && !successor.IsSpare) {
 		successor.IsLearner, successor.IsSpare = old.IsLearner, old.IsSpare
+		if err := raiseLearnerRole(command, successor); err != nil {
+			return successor, err
+		}
 	}
 	if argument == successor.Name {
 		return successor, nil

@@ -5,4 +5,5 @@
   `member force-recover` continues the log of kv1. Both stores confirm commits, and all since kv1 went down are lost.
 - **Cause.** `prepareReplacement` writes the old member's role to the cluster file only for a successor that is not yet listed. So kv4 keeps `learner = true` until the command succeeds.
   `checkReports` does not count a silent learner, so kv1 and kv2 pass as two of three voters.
+- **Fix:** `member replace`, and `member add --spare`, write a listed learner's future role to the file before their request.
 - **Test:** the scenario of this name.
