@@ -155,6 +155,8 @@ Models listed these while they tested the release's fixes. They come from readin
 - `revoke_lease(id)` ends a lock's waiter only at its next renewal.
 - `member remove NEW`, meant to withdraw a replacement, removes a voter if the leader has just completed that. A replacement that was refused for memory stays recorded, so the leader completes it later.
 - Below feature level 8, a leader remembers the old voter of a withdrawn replacement. If that voter fails later beside a spare, it is removed, and does not become a spare.
+- A `member replace` that the leader refuses still lists its learner as a voter, so `force-recover` then needs that machine too (seen). `restore` ignores `--timeout` while its pipe stalls (seen).
+- A path check repeats the first fetch that failed. If its version expires, no other parent may pass until the symptoms cease.
 - With a follower of 0.9.0, a leader whose port drops large packets stays, and puts fail while the fault lasts (seen).
 - A leaf whose relays stay cut off, and whose links to the members were lost, can need 18 s to find the majority among 12,100 leaves.
 - A shared feed stays charged to the user who opened it. The number of deduplication records, reads at a parent, and adopted pins are not divided by user.

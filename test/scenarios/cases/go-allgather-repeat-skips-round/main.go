@@ -4,7 +4,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log"
 	"os"
 	"runtime"
 	"slices"
@@ -21,12 +20,12 @@ func main() {
 	defer cancel()
 	connection, err := client.Dial(ctx, os.Getenv("ROOTCAST_ENDPOINT"))
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	defer connection.Close()
 	pipeline, err := client.NewPipeline()
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	defer pipeline.Close()
 	session := connection.NewSession()

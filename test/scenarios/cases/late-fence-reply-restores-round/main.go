@@ -4,7 +4,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log"
 	"os"
 	"slices"
 	"time"
@@ -19,12 +18,12 @@ func main() {
 	defer cancel()
 	connection, err := client.Dial(ctx, os.Getenv("ROOTCAST_ENDPOINT"))
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	defer connection.Close()
 	pipeline, err := client.NewPipeline()
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	defer pipeline.Close()
 	session := connection.NewSession()
@@ -50,7 +49,7 @@ func main() {
 	}
 	time.AfterFunc(200*time.Millisecond, func() { _, _ = connection.NewSession().Barrier(ctx, name, 1, 2) })
 	if _, err := session.Barrier(ctx, name, 0, 2); err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	pollUntilIdle()
 

@@ -4,7 +4,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"log"
 	"os"
 	"slices"
 	"strings"
@@ -18,7 +17,7 @@ func main() {
 	defer cancel()
 	connection, err := client.Dial(ctx, strings.Split(os.Getenv("ROOTCAST_ENDPOINT"), ",")...)
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	defer connection.Close()
 	session, valueBytes := connection.NewSession(), 4000
@@ -26,11 +25,11 @@ func main() {
 		valueBytes = 1000
 	}
 	if _, err := session.Put(ctx, "job/1/address", make([]byte, valueBytes)); err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	lease, err := session.GrantLease(ctx, 3*time.Second)
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	fmt.Println("granted")
 	time.Sleep(5 * time.Second)
