@@ -117,10 +117,10 @@ func (m *memoryLedger) admitWatch(r *Request, state watchState, watchBytes, feed
 		return kv.Errorf(kv.CodeQuotaExceeded, "too many watches: with the connections they take %d of a server's %d bytes, and "+
 			"those of %s, which take %d, may not exceed what remains free", totalBytes, limit, holder.describeHolder(), holder.watchBytes)
 	}
-	// A holder's paused watches, each with a feed, count against its own new ones, so that together they stay within its share.
+	// A holder's paused watches count against its own new ones as open ones do, so that together they stay within its share.
 	// Beyond it, a new watch replaces a dormant one, which has probably ended.
 	pausedBytes := holder.reservedBytes + holder.measureDormantBytes()
-	needsReplacement := state == watchNew && pausedBytes > 0 && !budget.IsWithinShare(heldBytes+pausedBytes, totalBytes+2*pausedBytes, limit)
+	needsReplacement := state == watchNew && pausedBytes > 0 && !budget.IsWithinShare(heldBytes+pausedBytes, totalBytes+pausedBytes, limit)
 	replacedBytes := min(watchBytes, holder.measureDormantBytes())
 	if needsReplacement && replacedBytes == 0 {
 		return kv.Errorf(kv.CodeOverloaded, "the watches of %s that are between two requests take %d bytes, the rest of its share",

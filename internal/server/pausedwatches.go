@@ -2,7 +2,6 @@ package server
 
 import (
 	"hash/maphash"
-	"maps"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -10,8 +9,8 @@ import (
 )
 
 const (
-	// A reservation lasts for one to two reservationPeriods, so no longer than the watch's feed.
-	reservationPeriod = feedIdleTimeout / 2
+	// A reservation lasts for one to two reservationPeriods. Each watch that ends after a reply occupies its holder's share for that long.
+	reservationPeriod = 500 * time.Millisecond
 	// maxDormantPeriodCount is how long a watch stays dormant before its next request counts as new.
 	maxDormantPeriodCount = uint32(time.Minute / reservationPeriod)
 	// pausedRecordBytes estimates the memory of a pausedWatchRecord with its key.
@@ -150,9 +149,9 @@ func (t *pausedWatchTable) dropDormant(key pausedWatchKey, record *pausedWatchRe
 // endPeriod makes the previous period's watches dormant, and drops the expired ones.
 func (t *pausedWatchTable) endPeriod() {
 	t.period++
-	excessHolders := t.selectExcessHolders()
+	excessHolder := t.selectExcessHolder()
 	for key, record := range t.records {
-		if t.period-record.dormantPeriod > maxDormantPeriodCount || excessHolders[key.holder] {
+		if t.period-record.dormantPeriod > maxDormantPeriodCount || key.holder == excessHolder {
 			t.dropDormant(key, &record)
 		} else if record.countReserved() == 0 {
 			continue
@@ -169,15 +168,17 @@ func (t *pausedWatchTable) endPeriod() {
 	}
 }
 
-// selectExcessHolders returns nil while the records are within their bound, and otherwise the holders with over half the largest dormantBytes.
-func (t *pausedWatchTable) selectExcessHolders() map[*share]bool {
+// selectExcessHolder returns nil while the records are within their bound, and otherwise the holder with the most
+// dormant watches. Replaced ones count twice, since they have probably ended.
+func (t *pausedWatchTable) selectExcessHolder() (largest *share) {
 	if t.memory.pausedRecordBytes <= t.memory.getWatchLimit()/pausedBudgetDivisor {
 		return nil
 	}
-	maxBytes, holders := 0, map[*share]bool{}
+	maxBytes := 0
 	for key := range t.records {
-		maxBytes, holders[key.holder] = max(maxBytes, key.holder.dormantBytes), true
+		if byteCount := key.holder.dormantBytes + key.holder.replacedBytes; byteCount > maxBytes {
+			largest, maxBytes = key.holder, byteCount
+		}
 	}
-	maps.DeleteFunc(holders, func(holder *share, _ bool) bool { return holder.dormantBytes <= maxBytes/2 })
-	return holders
+	return largest
 }
