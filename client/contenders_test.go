@@ -129,6 +129,9 @@ func TestClientOfLeaseRemovesContenderOfClosedClient(t *testing.T) {
 			expectError(t, session.Observe(newToken(5)), nil)
 			_, err := session.Lock(ctx, "lock", lease)
 			expectError(t, err, ErrNotFresh)
+			owner.client.contenders.mutex.Lock()
+			expectEqual(t, "contender count of the lease's client", owner.client.contenders.count, 1)
+			owner.client.contenders.mutex.Unlock()
 			expectError(t, session.client.Close(), nil)
 			<-deleted.Done()
 			expectError(t, owner.client.Close(), nil)
@@ -149,6 +152,24 @@ func TestCloseRemovesWaitingContender(t *testing.T) {
 	}()
 	<-waiting.Done()
 	expectError(t, session.client.Close(), nil)
+	broker.expectDeletion(t)
+	expectError(t, <-result, ErrClosed)
+}
+
+func TestCloseOfLeaseClientRemovesWaitingContender(t *testing.T) {
+	t.Parallel()
+	waiting, reportWait := context.WithCancel(t.Context())
+	broker := &lockBroker{onWatch: reportWait, answerCommit: func(kv.Operation) wire.Message { return nil }}
+	owner, lease := broker.openSession(t)
+	session := dialSession(t, startBroker(t, broker.answerRequest))
+	expectError(t, session.Observe(newToken(5)), nil)
+	result := make(chan error)
+	go func() {
+		_, err := session.Lock(t.Context(), "lock", lease)
+		result <- err
+	}()
+	<-waiting.Done()
+	expectError(t, owner.client.Close(), nil)
 	broker.expectDeletion(t)
 	expectError(t, <-result, ErrClosed)
 }

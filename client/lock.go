@@ -53,11 +53,13 @@ func (s *Session) Lock(ctx context.Context, name string, lease *Lease) (*Lock, e
 	if !contenders.addContender() {
 		return nil, ErrClosed
 	}
-	if lease.session.client != s.client {
-		lock.leaseClient = lease.session.client
-	}
 	waiting, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if lease.session.client != s.client {
+		lock.leaseClient = lease.session.client
+		defer context.AfterFunc(lock.leaseClient.contenders.closing, cancel)()
+	}
+	successor := lock.reserveSuccessor()
 	defer context.AfterFunc(lease.lifetime, cancel)()
 	defer context.AfterFunc(contenders.closing, cancel)()
 	if err = lock.enqueue(waiting, commit); err == nil {
@@ -66,9 +68,10 @@ func (s *Session) Lock(ctx context.Context, name string, lease *Lease) (*Lock, e
 	if err == nil || lock.key == "" && !errors.Is(err, ErrOutcomeUnknown) {
 		commit.Release()
 		contenders.removeContender()
+		releaseSuccessor(successor)
 	} else {
 		select {
-		case <-lock.startRemoval(commit):
+		case <-lock.startRemoval(commit, successor):
 		case <-time.After(removalWaitTimeout):
 		}
 	}
@@ -87,9 +90,24 @@ func (l *Lock) enqueue(ctx context.Context, commit *clientcore.Commit) error {
 	return err
 }
 
-// startRemoval takes over a count of contenderSet, and deletes the key that commit may have put. commit may be nil if key is set.
+// reserveSuccessor counts the key in leaseClient too, whose Close may follow that of the session's client at once.
+// It returns leaseClient, or nil if that is absent or closing. releaseSuccessor, startRemoval or transferRemoval must follow.
+func (l *Lock) reserveSuccessor() *Client {
+	if l.leaseClient == nil || !l.leaseClient.contenders.addContender() {
+		return nil
+	}
+	return l.leaseClient
+}
+
+func releaseSuccessor(successor *Client) {
+	if successor != nil {
+		successor.contenders.removeContender()
+	}
+}
+
+// startRemoval takes over the counts of both clients, and deletes the key that commit may have put. commit may be nil if key is set.
 // Only the end of both clients or of the store stops it: the lease may be resumed, or renewed by another process.
-func (l *Lock) startRemoval(commit *clientcore.Commit) (done <-chan struct{}) {
+func (l *Lock) startRemoval(commit *clientcore.Commit, successor *Client) (done <-chan struct{}) {
 	client, finished := l.session.client, make(chan struct{})
 	go func() {
 		defer close(finished)
@@ -98,10 +116,11 @@ func (l *Lock) startRemoval(commit *clientcore.Commit) (done <-chan struct{}) {
 			// A user whose grant returns in time still has the key.
 			err := l.removeKey(client.lifetime, commit)
 			if err == nil || errors.Is(err, ErrWrongStore) {
+				releaseSuccessor(successor)
 				return
 			}
 			if !client.core.Sleep(client.contenders.closing, retry.LockRemovalInterval) {
-				l.transferRemoval(commit)
+				l.transferRemoval(commit, successor)
 				return
 			}
 		}
@@ -109,17 +128,17 @@ func (l *Lock) startRemoval(commit *clientcore.Commit) (done <-chan struct{}) {
 	return finished
 }
 
-// transferRemoval continues a removal in leaseClient, which would otherwise keep the key alive.
-func (l *Lock) transferRemoval(commit *clientcore.Commit) {
-	if l.leaseClient == nil || !l.leaseClient.contenders.addContender() {
+// transferRemoval continues a removal in successor, which would otherwise keep the key alive.
+func (l *Lock) transferRemoval(commit *clientcore.Commit, successor *Client) {
+	if successor == nil {
 		return
 	}
-	successor := &Lock{session: l.leaseClient.NewSession(), prefix: l.prefix, key: l.key}
-	_ = successor.session.core.Restore(SessionState{Token: l.session.Token()}, nil) // The lease has given the session a store.
+	transferred := &Lock{session: successor.NewSession(), prefix: l.prefix, key: l.key}
+	_ = transferred.session.core.Restore(SessionState{Token: l.session.Token()}, nil) // The lease has given the session a store.
 	if commit != nil {
-		commit.SetSession(&successor.session.core)
+		commit.SetSession(&transferred.session.core)
 	}
-	successor.startRemoval(commit)
+	transferred.startRemoval(commit, nil)
 }
 
 func (l *Lock) removeKey(ctx context.Context, commit *clientcore.Commit) error {
@@ -145,7 +164,7 @@ func (l *Lock) explainFailure(ctx context.Context, lease *Lease, err error) erro
 	switch leaseErr := lease.Err(); {
 	case leaseErr != nil:
 		return leaseErr
-	case l.session.client.contenders.closing.Err() != nil:
+	case l.session.client.contenders.closing.Err() != nil, lease.session.client.contenders.closing.Err() != nil:
 		return ErrClosed
 	case ctx.Err() != nil:
 		return fmt.Errorf("%w: lock %.128q was not acquired: %w", ErrNotFresh, l.prefix, ctx.Err())
@@ -169,16 +188,17 @@ func (l *Lock) IfHeld() Condition { return IfVersion(l.key, l.version) }
 // Unlock releases the lock, and returns the token of that commit. It succeeds for a lock that is no longer held.
 // After an error the release continues in the background.
 func (l *Lock) Unlock(ctx context.Context) (Token, error) {
-	contenders := &l.session.client.contenders
+	contenders, successor := &l.session.client.contenders, l.reserveSuccessor()
 	if !contenders.addContender() {
-		l.transferRemoval(nil)
+		l.transferRemoval(nil, successor)
 		return Token{}, ErrClosed
 	}
 	token, err := l.session.Delete(ctx, l.key)
 	if err == nil {
 		contenders.removeContender()
+		releaseSuccessor(successor)
 	} else {
-		l.startRemoval(nil)
+		l.startRemoval(nil, successor)
 	}
 	return token, err
 }
