@@ -126,10 +126,19 @@ func (f *sessionFile) runLocked(ctx context.Context, action func(locked *os.File
 	if record.Format != sessionFileFormat {
 		return fmt.Errorf("corrupt contents or unknown format %d, expected %d", record.Format, sessionFileFormat)
 	}
-	if record.Token, err = f.mergeUnsavedTokens(record.Token); err != nil {
-		return err
+	if len(contents) > 0 || f.predatesUnsavedTokens(locked) {
+		if record.Token, err = f.mergeUnsavedTokens(record.Token); err != nil {
+			return err
+		}
 	}
 	return action(locked, record.SessionState)
+}
+
+// predatesUnsavedTokens distinguishes an empty file whose first save failed from one that was emptied to start a new session.
+func (f *sessionFile) predatesUnsavedTokens(locked *os.File) bool {
+	info, err := locked.Stat()
+	unsaved, unsavedErr := os.Lstat(f.path + unsavedTokensSuffix)
+	return err != nil || unsavedErr != nil || info.ModTime().Before(unsaved.ModTime())
 }
 
 // mergeUnsavedTokens returns the newest of token and those in PATH.unsaved. It skips partial lines and the tokens of other stores.

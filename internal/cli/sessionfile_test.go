@@ -167,6 +167,14 @@ func TestSaveWithoutLockLeavesNoOlderToken(t *testing.T) {
 			t.Errorf("after %s was locked, the token is %s, expected %s", lockedPath, token, newer)
 		}
 	}
+	testcluster.RequireNoError(t, os.Truncate(path, 0))
+	if token := loadFile().state.Token; !token.IsZero() {
+		t.Errorf("after the file was emptied, the token is %s, expected none", token)
+	}
+	testcluster.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+	if loadFile().state.Token.IsZero() {
+		t.Error("an empty file that predates the failed save has no token, expected the unsaved one")
+	}
 	testcluster.RequireNoError(t, os.Remove(path))
 	if token := loadFile().state.Token; !token.IsZero() {
 		t.Errorf("after the file was deleted, the token is %s, expected none", token)
