@@ -11,7 +11,7 @@ Every client now has one rule: the key of a failed `Lock` or `Unlock` is deleted
 2. If the store has evicted that commit's record, no attempt can apply any more. The task lists the queue, and finds the key by the random part of its value.
 3. It deletes the key. A denial is retried each second, since a grant that returns within the TTL keeps the key alive.
 
-Closing a client, and `exit` in C and Python, also abandons the calls that still wait, and waits for the task. A lease that the process granted expires without it, so 1 s suffices.
+Closing a client, and the end of a Python interpreter, also abandons the calls that still wait, and waits for the task. A lease that the process granted expires without it, so 1 s suffices.
 A resumed lease may not, so the wait is then its TTL, up to 30 s.
 
 | Option | Why not |
@@ -22,6 +22,15 @@ A resumed lease may not, so the wait is then its TTL, up to 30 s.
 | The same, with an operation that changes a key's lease and keeps its version | It would also remove a killed waiter. It needs a new kind of write, a fallback below level 8, and a commit in each handover. Not built |
 
 So a waiter that is killed under a lease that another process renews still leaves its key, as a killed holder does.
+
+## Exit
+
+The C library's destructor first closed each client, which deadlocked when a signal handler called `exit`. A timed lock and a rule for when it may allocate fixed that.
+It still made other threads' calls return `ROOTCAST_CLOSED` into a program whose `atexit` handlers had run.
+
+It now only waits for the deletions of calls that have already failed, and uses only atomic variables. A call that is in progress leaves its key, as after a kill.
+Suspending such a call after its deletion was rejected: it keeps the locks and allocations in the destructor, and a later destructor that joins the thread would hang.
+Python still drains at the end of the interpreter, which is in no signal handler, and after which no thread returns to the program.
 
 ## Copies
 

@@ -38,7 +38,7 @@ void close_round_call(const struct round_call *call);
 // Waits, as long as exit would, until the process's failed lock and unlock calls have deleted their keys. It ends no call.
 void await_removals(void);
 
-// Does the work of exit for lock and unlock calls, also if their threads never continue. A signal handler must not call it.
+// Ends all lock calls and deletes their keys, also if their threads never continue. A signal handler must not call it.
 void drain_all_contenders(void);
 
 // Unless it is -1, a waiting call of this thread runs should_cancel as soon as this descriptor is readable.

@@ -11,8 +11,27 @@ enum { DRAIN_POLL_MS = 2, RETRY_POLL_MS = 100 };
 
 // Guarded by state_mutex, as are each element's key and flags. A forked child ignores its parent's elements.
 static TAILQ_HEAD(contender_list, contender) contenders = TAILQ_HEAD_INITIALIZER(contenders);
-// Lets a process without contenders exit without taking state_mutex.
-static atomic_size_t contender_count;
+
+// exit uses only these, since a signal handler that calls it may have interrupted malloc or the holder of state_mutex.
+static _Atomic int64_t exit_timeout; // 0 if no deletion is pending
+static _Atomic pid_t exit_timeout_process;
+static atomic_bool is_exiting;
+
+static int64_t get_drain_timeout(const rootcast_client *client) {
+  return MIN(MAX(client->resumed_ttl, MIN_LOCK_DRAIN_TIMEOUT), MAX_LOCK_DRAIN_TIMEOUT);
+}
+
+// A closing client has its own wait, which exit does not repeat. The caller holds state_mutex.
+static void update_exit_timeout(void) {
+  int64_t timeout = 0;
+  pid_t process = getpid();
+  for (struct contender *next = TAILQ_FIRST(&contenders); next; next = TAILQ_NEXT(next, process_link)) {
+    if (next->process == process && next->is_abandoned && !next->client->is_closing)
+      timeout = MAX(timeout, get_drain_timeout(next->client));
+  }
+  exit_timeout = timeout;
+  exit_timeout_process = process;
+}
 
 // The caller holds state_mutex.
 static struct contender *insert_contender(rootcast_client *client, rootcast_token token, rootcast_bytes key) {
@@ -20,14 +39,13 @@ static struct contender *insert_contender(rootcast_client *client, rootcast_toke
   *contender =
       (struct contender){.process = getpid(), .thread = pthread_self(), .client = client, .token = token, .key = copy_bytes(key)};
   TAILQ_INSERT_TAIL(&contenders, contender, process_link);
-  contender_count++;
   return contender;
 }
 
 // The caller holds state_mutex.
 static void destroy_contender(struct contender *contender) {
   TAILQ_REMOVE(&contenders, contender, process_link);
-  contender_count--;
+  if (contender->is_abandoned) update_exit_timeout();
   free((void *)contender->key.data);
   free((void *)contender->prefix.data);
   free(contender->commit.body.data);
@@ -114,11 +132,11 @@ static void *run_removals(void *argument) {
   for (struct contender *contender; (contender = find_abandoned(client));) {
     pthread_mutex_unlock(&state_mutex);
     bool is_finished = false;
-    if (client->is_closing || read_clock() >= contender->retry_time) {
+    if (client->is_closing || is_exiting || read_clock() >= contender->retry_time) {
       rootcast_session session = {.client = client, .token = contender->token};
       rootcast_status status = remove_contender_key(&(struct call){.session = &session, .deadline = NEVER}, contender);
       // A user whose grant returns in time still has the key.
-      is_finished = status == ROOTCAST_OK || status == ROOTCAST_WRONG_STORE || client->is_closing;
+      is_finished = status == ROOTCAST_OK || status == ROOTCAST_WRONG_STORE || client->is_closing || is_exiting;
       contender->retry_time = read_clock() + LOCK_REMOVAL_INTERVAL;
     } else {
       poll(NULL, 0, RETRY_POLL_MS);
@@ -147,17 +165,10 @@ void abandon_contender(struct contender *contender, const rootcast_session *sess
   } else {
     contender->token = session->token;
     contender->is_abandoned = true;
+    update_exit_timeout();
     start_removals(contender->client);
   }
   pthread_mutex_unlock(&state_mutex);
-}
-
-// A signal handler may have interrupted the holder of state_mutex, which then never releases it.
-static bool try_lock_state(void) {
-  struct timespec deadline;
-  clock_gettime(CLOCK_REALTIME, &deadline);
-  deadline.tv_sec += MIN_LOCK_DRAIN_TIMEOUT / SECOND;
-  return pthread_mutex_timedlock(&state_mutex, &deadline) == 0;
 }
 
 // Reports whether the contender's call is on this thread's stack, and so cannot continue. The caller holds state_mutex.
@@ -179,51 +190,26 @@ static void abandon_duplicate(struct contender *original) {
 }
 
 // Abandons a duplicate of each key that a call still owns, since that call may be the one whose signal handler is closing the
-// client. Another thread's call completes its commit first, and without may_allocate also deletes its own key.
-// Returns whether the client may still have a key to delete.
-static bool abandon_all_keys(rootcast_client *client, bool may_allocate) {
+// client. Another thread's call completes its commit first. Returns whether the client may still have a key to delete.
+static bool abandon_all_keys(rootcast_client *client) {
   bool has_keys = false;
   pid_t process = getpid();
-  if (!try_lock_state()) return false;
+  pthread_mutex_lock(&state_mutex);
   for (struct contender *next = TAILQ_FIRST(&contenders); next; next = TAILQ_NEXT(next, process_link)) {
     if (next->process != process || next->client != client || next->is_drained) continue;
-    has_keys |= may_allocate || !is_interrupted(next);
-    if (may_allocate && !next->is_abandoned && (next->key.size > 0 || (is_interrupted(next) && is_thread_waiting)))
-      abandon_duplicate(next);
+    has_keys = true;
+    if (!next->is_abandoned && (next->key.size > 0 || (is_interrupted(next) && is_thread_waiting))) abandon_duplicate(next);
   }
-  if (may_allocate) start_removals(client);
+  update_exit_timeout();
+  start_removals(client);
   pthread_mutex_unlock(&state_mutex);
   return has_keys;
 }
 
-static int64_t get_drain_timeout(const rootcast_client *client) {
-  return MIN(MAX(client->resumed_ttl, MIN_LOCK_DRAIN_TIMEOUT), MAX_LOCK_DRAIN_TIMEOUT);
-}
-
-static void drain_client(rootcast_client *client, bool may_allocate) {
+void drain_contenders(rootcast_client *client) {
   client->is_closing = true;
   int64_t deadline = read_clock() + get_drain_timeout(client);
-  while (abandon_all_keys(client, may_allocate) && read_clock() < deadline) poll(NULL, 0, DRAIN_POLL_MS);
-}
-
-void drain_contenders(rootcast_client *client) { drain_client(client, true); }
-
-void await_removals(void) {
-  pid_t process = getpid();
-  for (int64_t start_time = read_clock();; poll(NULL, 0, DRAIN_POLL_MS)) {
-    bool has_keys = false;
-    pthread_mutex_lock(&state_mutex);
-    for (struct contender *next = TAILQ_FIRST(&contenders); next; next = TAILQ_NEXT(next, process_link)) {
-      if (next->process != process || !next->is_abandoned) continue;
-      if (read_clock() < start_time + get_drain_timeout(next->client)) {
-        has_keys = true;
-      } else {
-        next->client->resumed_ttl = 0; // A drain that follows must not wait as long again.
-      }
-    }
-    pthread_mutex_unlock(&state_mutex);
-    if (!has_keys) return;
-  }
+  while (abandon_all_keys(client) && read_clock() < deadline) poll(NULL, 0, DRAIN_POLL_MS);
 }
 
 void join_removals(rootcast_client *client) {
@@ -233,23 +219,38 @@ void join_removals(rootcast_client *client) {
   pthread_mutex_unlock(&state_mutex);
 }
 
-// A signal handler may have interrupted malloc, unless it has interrupted a wait of this library.
-static void drain_process(bool may_be_in_handler) {
-  for (pid_t process = getpid(); contender_count > 0 && try_lock_state();) {
+void drain_all_contenders(void) {
+  for (pid_t process = getpid();;) {
     rootcast_client *client = NULL;
-    bool may_allocate = !may_be_in_handler;
+    pthread_mutex_lock(&state_mutex);
     for (struct contender *next = TAILQ_FIRST(&contenders); next; next = TAILQ_NEXT(next, process_link)) {
-      if (next->process != process) continue;
-      if (!next->client->is_closing) client = next->client;
-      if (is_interrupted(next) && is_thread_waiting) may_allocate = true;
+      if (next->process == process && !next->client->is_closing) client = next->client;
     }
     pthread_mutex_unlock(&state_mutex);
     if (!client) return;
-    drain_client(client, may_allocate);
+    drain_contenders(client);
   }
 }
 
-void drain_all_contenders(void) { drain_process(false); }
+// Is async-signal-safe, and ends no call.
+static void wait_for_exit_timeout(void) {
+  if (exit_timeout_process != getpid()) return;
+  for (int64_t start_time = read_clock(); read_clock() - start_time < exit_timeout;) poll(NULL, 0, DRAIN_POLL_MS);
+}
 
-// A program need not close its clients. Its signal handler may call exit.
-__attribute__((destructor)) static void drain_at_exit(void) { drain_process(true); }
+void await_removals(void) {
+  wait_for_exit_timeout();
+  pid_t process = getpid();
+  pthread_mutex_lock(&state_mutex);
+  for (struct contender *next = TAILQ_FIRST(&contenders); next; next = TAILQ_NEXT(next, process_link)) {
+    // A drain that follows must not wait as long again.
+    if (next->process == process && next->is_abandoned) next->client->resumed_ttl = 0;
+  }
+  pthread_mutex_unlock(&state_mutex);
+}
+
+// A program need not close its clients. The key of a call that is still in progress remains until its lease ends.
+__attribute__((destructor)) static void await_removals_at_exit(void) {
+  is_exiting = true;
+  wait_for_exit_timeout();
+}

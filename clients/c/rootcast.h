@@ -107,8 +107,8 @@ typedef struct rootcast_session rootcast_session;
 // endpoints holds paths of brokers' Unix sockets, separated by commas. NULL selects $ROOTCAST_ENDPOINT.
 rootcast_status rootcast_dial(const char *endpoints, const rootcast_options *options, rootcast_client **client);
 // Makes current and later calls fail with ROOTCAST_CLOSED, or ROOTCAST_OUTCOME_UNKNOWN for a commit that was sent.
-// It first waits until unfinished or failed lock and unlock calls have deleted their keys, as exit does: for at most 1 s, or
-// the TTL of a resumed lease, which another process may keep alive, up to 30 s.
+// It first waits until unfinished or failed lock and unlock calls have deleted their keys: for at most 1 s, or the TTL of a
+// resumed lease, which another process may keep alive, up to 30 s. exit waits as long, but only for calls that have failed.
 void rootcast_close_client(rootcast_client *client);
 // Free watches, followers and leases before their session, and sessions before their client.
 void rootcast_free_client(rootcast_client *client);

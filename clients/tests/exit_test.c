@@ -1,4 +1,4 @@
-// Calls exit at a point where a signal handler can. Usage: exit_test LOCK_NAME POINT
+// Calls exit at a point where a signal handler can. No lock call may return. Usage: exit_test LOCK_NAME POINT
 #define _GNU_SOURCE
 #include <malloc.h>
 #include <pthread.h>
@@ -46,6 +46,7 @@ static bool handle_wait(void *context) {
 static void *wait_for_lock(void *argument) {
   rootcast_held_lock lock = {0};
   rootcast_lock(session, lock_name, lease, &(rootcast_options){.should_cancel = handle_wait}, &lock);
+  _exit(1);
   return argument;
 }
 
@@ -64,8 +65,6 @@ int main(int argc, char **argv) {
     setvbuf(stderr, NULL, _IONBF, 0);
     malloc_stats();
   }
-  // With a resumed lease, a slow machine has more than 1 s for the deletion.
-  if (rootcast_resume_lease(session, rootcast_get_lease_id(lease), NULL, &lease) != ROOTCAST_OK) return 1;
   wait_for_lock(NULL);
   return 1;
 }

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, compile_program, compile_sanitized_program, read_output, start_process
-from rootcast import LATEST, Session
+from rootcast import Session
 
 DIRECTORY = Path(__file__).parent
 EXAMPLES = DIRECTORY.parent.parent / "examples"
@@ -28,8 +28,6 @@ def test_exit_in_signal_handler(cluster: Cluster, peer: Session, prefix: str, tm
         start_process(program, prefix + "lock", exit_point, endpoint=cluster.endpoints[0]) as process,
     ):
         assert process.wait(50) == 0
-        if exit_point == "wait":
-            assert peer.count(prefix, LATEST) == 1
 
 
 def test_header_compiles_as_cplusplus() -> None:
