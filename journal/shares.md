@@ -31,13 +31,13 @@ It [stalled other users](bugs/ended-watches-stall-other-user.md) and [dropped li
 
 | Time since the last request | Holds memory | The next request needs |
 |---|---|---|
-| Up to 2.5 to 5 s, while its feed lives | Yes | Nothing |
+| Up to 0.5 to 1 s. With 2.5 to 5 s, [short watches stalled](bugs/short-watches-stall-beside-open-ones.md) | Yes | Nothing |
 | Up to a minute more, also after a child broker's withdrawal | A record of 80 bytes | Free memory, and beyond its share it leaves a sixteenth |
 | Longer | No | Room in its share |
 
 A holder's paused watches count against its own new ones, or else slow consumers could collect more than a share. Beyond the share, a new watch replaces a dormant one.
 
-This gives up one guarantee of the first design. If one user's 22,000 watches all pause for over 5 s, and another opens 22,000 meanwhile, both do not fit, and some of the first end with `ErrQuotaExceeded`.
+This gives up one guarantee of the first design. If one user's 22,000 watches all pause for over a second, and another opens 22,000 meanwhile, both do not fit, and some of the first end with `ErrQuotaExceeded`.
 Keeping their memory is what stalled the newcomer. A retriable error would leave them without changes and without an error. A withdrawal after the last reply would need new clients.
 
 ## The list

@@ -5,4 +5,4 @@
 - **Cause.** An adopted pin has no request at that member, so `History.pinComputed` passes its renewal to `pinSet.checkShare` as a new pin, which refuses it by bytes.
 - **Fix.** That of [other-user-writes-refuse-listing](other-user-writes-refuse-listing.md): bytes refuse no pin.
 - **Test.** The scenario of this name. It writes about 3 GB, and runs only by name.
-- **Cost.** None. As in release 0.9.0, the renewal of an adopted pin still counts against the user's number of pins at that member.
+- **Cost.** One user's pins can again fill the limit, so [a failover can lose another's](failover-loses-pin-evicted-by-other-user.md). As in release 0.9.0, the renewal of an adopted pin still counts against the user's number of pins at that member.
