@@ -159,6 +159,7 @@ Models listed these while they tested the release's fixes. They come from readin
 - A path check repeats the first fetch that failed. If its version expires, no other parent may pass until the symptoms cease.
 - With a follower of 0.9.0, a leader whose port drops large packets stays, and puts fail while the fault lasts (seen).
 - A leaf whose relays stay cut off, and whose links to the members were lost, can need 18 s to find the majority among 12,100 leaves.
+- 20,000 watches that paused for 100 s all resumed beyond their user's share (seen), although a simulated one counts as new after a minute. `selectExcessHolder` has only a scenario.
 - A shared feed stays charged to the user who opened it. The number of deduplication records, reads at a parent, and adopted pins are not divided by user.
 - A log message of PMIx during the helper's start disables it (seen with a relocated library). A rate can make a launcher's keys miss the 2 s before Slurm's SIGSTOP.
 - Refused costly commits have no queue, and all users with full access share one backlog.

@@ -150,3 +150,15 @@ func TestRefusalAtTheParentEndsNoWatchOfAnotherUser(t *testing.T) {
 	member.write("shared/key", "1")
 	other.expectChanges(otherID, "shared/key=1")
 }
+
+func TestWatchCountsAsNewAfterAPauseOfAMinute(t *testing.T) {
+	w := newTestWorld(t)
+	_, c, ids, version := startPausedWatches(w)
+	w.Run(65 * time.Second)
+	other := w.connect("leaf")
+	for index := range len(ids) / 3 {
+		other.sendWatch(fmt.Sprint("other/", index), version)
+	}
+	c.repeatWatches(ids, version)
+	_ = c.expectError(ids[slices.Max(slices.Collect(maps.Keys(ids)))], kv.CodeQuotaExceeded)
+}
