@@ -32,6 +32,9 @@ Heartbeats need no disk, so a leader stays while a majority's disks hang, and it
 | Renew every lease after a stall | Rejected on paper: repeated stalls would keep a dead client's lease for good |
 | Stop log time once the commit index has waited for 0.4 s | **Chosen.** Each commit restarts it. The log's format is unchanged |
 
+The same rule covers [a leader that applies nothing](bugs/stalled-apply-expires-leases.md), after 0.8 s. Asking the governor whether it waits would have missed a long build.
+The longer time keeps ordinary builds, of up to 250 ms by their estimate, from making barriers confirm their callers.
+
 ## Cost of a renewal
 The state must be copied in constant time at each Publish. `BenchmarkRenewal` renews 250,000 leases in random order, 500 an
 entry. Three alternating runs, on a machine that other jobs loaded:

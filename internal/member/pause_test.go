@@ -54,3 +54,23 @@ func TestLogTimeOmitsStallOfCommits(t *testing.T) {
 		c.waitUntil("the key expires", func() bool { return leader.snapshot.Version == version+2 })
 	}
 }
+
+// A build that waits for memory answers no renewal, although the log still commits.
+func TestLogTimeOmitsStallOfApply(t *testing.T) {
+	const stallTime = 20 * time.Second
+	c, leader := startQuietCluster(t, 1, 3)
+	version := leader.snapshot.Version
+	leader.commitWorkTime = stallTime
+	leader.proposeExpiringKeys(t, 1)
+	c.world.Run(100 * time.Millisecond)
+	leader.commitWorkTime = 0
+	for range stallTime/time.Second - 1 {
+		c.world.Run(time.Second)
+		leader.replica.supervisor.Node.ProposeEmptyEntry()
+	}
+	follower := c.listOthers(leader)[0]
+	if c.world.Run(500 * time.Millisecond); follower.snapshot.Version != version+1 {
+		t.Errorf("during the leader's build, the version is %d, expected %d: a put without its expiry", follower.snapshot.Version, version+1)
+	}
+	c.waitUntil("the key expires", func() bool { return follower.snapshot.Version == version+2 })
+}

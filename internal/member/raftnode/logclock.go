@@ -11,10 +11,12 @@ const (
 	maxLogTimeGapTicks = 3
 	// minReportedPause is the omitted time from which barriers must confirm their callers, who may have left meanwhile.
 	minReportedPause = time.Second
+	// maxStalledApplyTicks exceeds the time of an ordinary build, also on a busy machine.
+	maxStalledApplyTicks = 2 * base.ElectionTicks
 )
 
 // logClock measures the log time between a leader's entries. It omits the time in which no lease could be renewed: a jump
-// of the clock, a pause of the process, and a stall of commits from its first election timeout on. See journal/leases.md.
+// of the clock, a pause of the process, and a stall of commits or of their apply, as in a wait for memory. See journal/leases.md.
 type logClock struct {
 	*raftState
 	// stampTime is when this leader stamped its last entry, or was elected, plus the time omitted since.
@@ -29,13 +31,20 @@ type logClock struct {
 	// stalledTicks counts the ticks at commitIndex in which an entry was uncommitted, or hasRefused was true.
 	commitIndex  uint64
 	stalledTicks int
+	// stalledApplyTicks counts the ticks at appliedIndex in which a later entry was committed. No renewal is answered meanwhile.
+	appliedIndex      uint64
+	stalledApplyTicks int
 }
 
 func (c *logClock) startTerm(now time.Duration) {
-	c.stampTime, c.hasRefused, c.stalledTicks = now, false, 0
+	c.stampTime, c.hasRefused, c.stalledTicks, c.stalledApplyTicks = now, false, 0, 0
 }
 
-func (c *logClock) isStopped() bool { return c.stalledTicks > base.ElectionTicks }
+func (c *logClock) areCommitsStalled() bool { return c.stalledTicks > base.ElectionTicks }
+
+func (c *logClock) isStopped() bool {
+	return c.areCommitsStalled() || c.stalledApplyTicks > maxStalledApplyTicks
+}
 
 // readTime must run at each tick and before each stamp.
 func (c *logClock) readTime() time.Duration {
@@ -57,6 +66,11 @@ func (c *logClock) tick(hasUncommitted bool) time.Duration {
 		c.stalledTicks++
 	} else {
 		c.commitIndex, c.stalledTicks = commitIndex, 0
+	}
+	if appliedIndex := c.applied.Snapshot.Index; c.IsLeader() && appliedIndex == c.appliedIndex && appliedIndex < c.commitIndex {
+		c.stalledApplyTicks++
+	} else {
+		c.appliedIndex, c.stalledApplyTicks = appliedIndex, 0
 	}
 	return now - c.stampTime
 }

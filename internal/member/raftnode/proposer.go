@@ -380,7 +380,7 @@ func (p *proposer) tick() {
 	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier or a lease.
 	isDue := p.IsLeader() && !p.hasExpiryBacklog() && applied.HasDeadline && elapsed >= applied.NextDeadline
 	// Only an accepted entry restarts a clock that a refusal has stopped.
-	if isDue || p.clock.isStopped() && !hasUncommitted {
+	if isDue || p.clock.areCommitsStalled() && !hasUncommitted {
 		p.addEmptyBatch()
 	}
 }
