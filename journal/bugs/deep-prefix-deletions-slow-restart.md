@@ -18,6 +18,7 @@ CPU time of one commit and its build, in two runs, with keys that share only the
 | Move 99,000 deep keys | 1.03, 1.04 | 0.61 | 1.28 |
 | Delete 99,000 keys of one deep directory | 0.15, 0.20 | 0.30 | 0.30 |
 
-- **Still open.** The work itself remains, so one such commit holds the members for about 1 s. The leader paces large commits by `MeasureRequest`, which lacks the records.
-  The range allowance lacks them too.
-- **Tests.** `TestDeletionsCountTheirDirectoryRecords`, `TestDirectoryRecordsCountInTheBacklog` and `TestQuotaCreditCountsMeasuredPrefixes` in statemachine.
+- **Pacing.** The leader paced large commits by `MeasureRequest`, which lacked the records, so it completed two of these at a time, and a tester saw a lease of 5 s end.
+  That measure now has an upper bound on the records, and a prefix deletion counts a seek more. Beside nine such callers, another user's slowest put took 1.1 s, against 2.7 s (one run each).
+- **Still open.** The work itself remains, so one such commit holds the members for about 1 s. The range allowance lacks the records.
+- **Tests.** `TestDeletionsCountTheirDirectoryRecords`, `TestDirectoryRecordsCountInTheBacklog`, `TestMeasureRequestBoundsTheCostOfDeletions` and `TestQuotaCreditCountsMeasuredPrefixes` in statemachine.

@@ -120,6 +120,7 @@ func listAmplifyingShapes() map[string]amplifyingShape {
 		"one commit's appends":               buildAppendShape(7000, tree.ChunkBytes-2, 1),
 		"small appends":                      buildAppendShape(7000, tree.ChunkBytes-2, 350),
 		"inline appends":                     buildAppendShape(20_000, kv.MaxInlineBytes-1, 2),
+		"small inline appends":               buildAppendShape(20_000, kv.MaxInlineBytes-1, 1600),
 		"interleaved appends":                buildInterleavedShape(2400, 20, 1),
 		"interleaved appends past the limit": buildInterleavedShape(4800, 20, 1),
 		"appends between builds":             buildInterleavedShape(100, 1, 40),
@@ -146,6 +147,20 @@ func listAmplifyingShapes() map[string]amplifyingShape {
 			func(int, *rand.Rand) kv.Txn {
 				commit := buildTxn(kv.Operation{Kind: kv.OperationPut, Key: "k"})
 				commit.Conditions = []kv.Condition{{Kind: kv.ConditionPrefixUnchangedSince, Key: "a/", Version: 1}}
+				return commit
+			},
+		},
+		"conditions after deletions of every length": {
+			func() []kv.Txn {
+				deletions := make([]kv.Operation, len(longName))
+				for index := range deletions {
+					deletions[index] = kv.Operation{Kind: kv.OperationDeleteRawPrefix, Key: strings.Repeat("x", index+1)}
+				}
+				return []kv.Txn{buildTxn(deletions...)}
+			}, 1,
+			func(int, *rand.Rand) kv.Txn {
+				commit := buildTxn(kv.Operation{Kind: kv.OperationPut, Key: "k"})
+				commit.Conditions = slices.Repeat([]kv.Condition{{Kind: kv.ConditionUnchangedSince, Key: longName}}, 20_000)
 				return commit
 			},
 		},
@@ -180,6 +195,9 @@ func addScatteredShapes(shapes map[string]amplifyingShape) {
 		},
 		"prefix deletions":     func(key string) kv.Operation { return kv.Operation{Kind: kv.OperationDeletePrefix, Key: key + "/"} },
 		"raw prefix deletions": func(key string) kv.Operation { return kv.Operation{Kind: kv.OperationDeleteRawPrefix, Key: key + "9"} },
+		"deep prefix deletions": func(key string) kv.Operation {
+			return kv.Operation{Kind: kv.OperationDeletePrefix, Key: key + "/a/b/c/d/e/f/g/h/i/j/"}
+		},
 		"gathered puts": func(key string) kv.Operation {
 			return kv.Operation{Kind: kv.OperationPutGathered, Key: kv.FormatGatherKey(kv.FormatGatherBarrier(key), 0)}
 		},

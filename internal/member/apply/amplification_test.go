@@ -132,7 +132,7 @@ func buildLog(shape amplifyingShape, level statemachine.FeatureLevel, maxEntryCo
 	return log
 }
 
-func (l *testLog) applySetup(t *testing.T) *Applier {
+func (l *testLog) applySetup(t testing.TB) *Applier {
 	applier := NewApplier(slog.New(slog.DiscardHandler))
 	for _, entry := range l.setup {
 		applier.applyEntry(entry)
@@ -268,6 +268,28 @@ func checkCountedWork(t *testing.T, observer *loadObserver, level statemachine.F
 	}
 	if observer.appliedCount == 0 && commitCount > 1 {
 		t.Errorf("none of %d commits was applied", commitCount)
+	}
+}
+
+// A replay sizes its batches by the estimate, and has little more heap than a few of them need.
+func TestAmplificationOfUnbuiltWrites(t *testing.T) {
+	const batchBytes, slackBytes = 4 << 20, 8 << 20
+	for name, shape := range listAmplifyingShapes() {
+		if shape.commitCount < 1000 {
+			continue // Its commits are too large for such a batch.
+		}
+		log := buildLog(shape, statemachine.NewestLevel, 1, false)
+		applier := log.applySetup(t)
+		tree.Reclaim()
+		initialBytes := readMetric("/gc/heap/live:bytes")
+		for index := 0; index < len(log.load) && !applier.Machine.IsBatchFull(batchBytes); index++ {
+			applier.applyEntry(log.load[index])
+		}
+		tree.Reclaim()
+		addedBytes := int(readMetric("/gc/heap/live:bytes") - initialBytes)
+		if estimate := applier.Machine.GetPendingCost().EstimateRetainedBytes() + base.MeasureEntries(log.load); addedBytes > slackBytes+4*estimate {
+			t.Errorf("%s retain %d KiB, and are estimated at %d KiB", name, addedBytes>>10, estimate>>10)
+		}
 	}
 }
 

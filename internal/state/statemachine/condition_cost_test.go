@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -34,4 +35,28 @@ func TestConditionOnAbsentKeyCountsHashedPrefixes(t *testing.T) {
 		d.commitOperations(repeatOperation(kv.Operation{Kind: kv.OperationDelete, Key: fmt.Sprint(index, "/")}, txn.MaxDeletionCount/2)...)
 	}
 	requireEqual(t, "hashed prefixes below the horizon", measureScans(kv.CodeConditionFailed), 0)
+}
+
+func TestHashedPrefixesOfOneCommitAreLimitedFromLevelIntegrity(t *testing.T) {
+	const prefixCount, maxConditionCount = 1000, 1 << 23 / 1000
+	for _, variant := range []struct {
+		level          FeatureLevel
+		kind           kv.ConditionKind
+		conditionCount int
+		expected       kv.Code
+	}{
+		{NewestLevel, kv.ConditionUnchangedSince, maxConditionCount, kv.CodeOK},
+		{NewestLevel, kv.ConditionUnchangedSince, maxConditionCount + 1, kv.CodeTooLarge},
+		{NewestLevel, kv.ConditionPrefixUnchangedSince, maxConditionCount + 1, kv.CodeTooLarge},
+		{LevelCapacity, kv.ConditionUnchangedSince, maxConditionCount + 1, kv.CodeOK},
+	} {
+		d := newCostDriver(variant.level)
+		condition := kv.Condition{Kind: variant.kind, Key: strings.Repeat("k", kv.MaxKeyBytes-1) + "/", Version: d.version}
+		for length := range prefixCount {
+			d.commitOperations(kv.Operation{Kind: kv.OperationDeleteRawPrefix, Key: strings.Repeat("x", length+1)})
+		}
+		request := kv.Txn{Conditions: slices.Repeat([]kv.Condition{condition}, variant.conditionCount), Operations: []kv.Operation{buildPut("a", "")}}
+		body := new(wire.Codec).Append(nil, &wire.CommitBody{RecentIndex: d.index, Txn: request})
+		requireEqual(t, fmt.Sprintf("result of %+v", variant), d.applyBatch(0, AppendCommit(nil, 1, body)).Commits[0].Reply.Result, variant.expected)
+	}
 }

@@ -210,3 +210,15 @@ func TestCoveringWritesUseTheRangeAllowance(t *testing.T) {
 		requireEqual(t, "result", d.commitUnpublished(d.index, 0, commit...), expected)
 	}
 }
+
+// Such appends are not limited like those to chunks: the quota of this store allows those 32 MiB.
+func TestAppendsToInlineValuesCountTheirBytes(t *testing.T) {
+	const valueCount = 20_000
+	d := newCostDriver(NewestLevel)
+	for puts := range slices.Chunk(repeatOperation(kv.Operation{Kind: kv.OperationPut, Key: "k", Value: make([]byte, kv.MaxInlineBytes)}, valueCount), valueCount/2) {
+		d.commitOperations(puts...)
+	}
+	update := d.applyBatch(0, AppendCommit(nil, 1, d.buildBody(repeatOperation(kv.Operation{Kind: kv.OperationAppend, Key: "k"}, valueCount)...)))
+	requireEqual(t, "result", update.Commits[0].Reply.Result, kv.CodeOK)
+	requireEqual(t, "copied bytes", update.Cost.CopiedBytes, valueCount*kv.MaxInlineBytes)
+}

@@ -45,14 +45,14 @@ func TestDeletionsCountTheirDirectoryRecords(t *testing.T) {
 	}
 }
 
-// Each commit is estimated at 2.4 ms before it executes, and at 9 ms with its records. One user's limit in that class is 250 ms.
+// Each commit is estimated at 4.8 ms before it executes, and at 11.4 ms with its records. One user's limit in that class is 250 ms.
 func TestDirectoryRecordsCountInTheBacklog(t *testing.T) {
 	deletions := repeatWithSuffix(buildPrefixDeletion("1/"), 800, strings.Repeat("/a", txn.MaxDirectoryDepth)+"/")
 	for _, variant := range []struct {
 		level         FeatureLevel
 		restarts      bool
 		expectedCount int
-	}{{NewestLevel, false, 28}, {NewestLevel, true, 28}, {LevelCapacity, false, 30}} {
+	}{{NewestLevel, false, 22}, {NewestLevel, true, 22}, {LevelCapacity, false, 30}} {
 		d := newCostDriver(variant.level)
 		publishedIndex, count := d.index, 0
 		for ; count < 30 && d.commitUnpublished(publishedIndex, 1, deletions...) == kv.CodeOK; count++ {
@@ -67,10 +67,24 @@ func TestDirectoryRecordsCountInTheBacklog(t *testing.T) {
 func TestQuotaCreditCountsMeasuredPrefixes(t *testing.T) {
 	const prefixCount, scansPerSeek = 100, 60
 	operations := append(repeatWithSuffix(buildPrefixDeletion(""), prefixCount, "/"), buildPut("k", "value"))
-	for quotaBytes, expectedCount := range map[uint64]int{1 << 20: 0, 1: prefixCount * scansPerSeek} {
+	for quotaBytes, expectedCount := range map[uint64]int{1 << 20: prefixCount * scansPerSeek, 1: 2 * prefixCount * scansPerSeek} {
 		d := newCostDriver(NewestLevel)
 		d.keys.QuotaBytes = quotaBytes
 		cost := d.applyBatch(0, AppendCommit(nil, 1, d.buildBody(operations...))).Cost
 		requireEqual(t, fmt.Sprintf("visits with a quota of %d bytes", quotaBytes), cost.ScannedCount, expectedCount)
+	}
+}
+
+// The leader paces large commits by that measure.
+func TestMeasureRequestBoundsTheCostOfDeletions(t *testing.T) {
+	for _, operation := range []kv.Operation{buildPrefixDeletion("1/"), {Kind: kv.OperationDeleteRawPrefix, Key: "1/"}, {Kind: kv.OperationDelete, Key: "1/"}} {
+		for _, suffix := range []string{"/", strings.Repeat("/a", txn.MaxDirectoryDepth) + "/"} {
+			d := newCostDriver(NewestLevel)
+			body := d.buildBody(repeatWithSuffix(operation, 100, suffix)...)
+			measured, counted := txn.MeasureRequest(body).EstimateTime(), d.applyBatch(0, AppendCommit(nil, 1, body)).Cost.EstimateTime()
+			if measured < counted || measured > counted*3/2 {
+				t.Errorf("deletions of kind %d with suffix %q measure %s, and cost %s", operation.Kind, suffix, measured, counted)
+			}
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/state/replicated"
 )
 
@@ -34,6 +35,9 @@ const (
 	leastRewriteLimit, mostRewriteLimit = kv.MaxCommitBytes, 384 << 20
 	freeCopiedBytes                     = 2 << 10
 )
+
+// From replicated.LevelIntegrity on, the conditions of one commit may hash maxHashedPrefixes prefixes of their keys, which takes about 0.4 s.
+const maxHashedPrefixes = 1 << 23
 
 // scannedKeysPerSeek visits take about as long as the lookup of one key.
 const scannedKeysPerSeek = int(timePerKey / timePerScannedKey)
@@ -67,8 +71,9 @@ type commitBudget struct {
 	// coveringCount counts the writes of range deletions, unless countsCoveringAsMoved puts them in rangeCost.
 	coveringCount         int
 	countsCoveringAsMoved bool
-	// limitsSeeks puts the seeks of listings in rangeCost.
-	limitsSeeks bool
+	// limitsSeeks puts the seeks of listings in rangeCost, and limitsHashes bounds hashedCount by maxHashedPrefixes.
+	limitsSeeks, limitsHashes bool
+	hashedCount               int
 	// pacedTime is the part of total for which the leader has made the commit wait.
 	pacedTime time.Duration
 	// maxRewrittenBytes, unless it is zero, bounds rewrittenBytes.
@@ -146,8 +151,19 @@ func (b *commitBudget) addSeek() error {
 	return nil
 }
 
+// addHashes is addCost for a condition's search of the deletion records.
+func (b *commitBudget) addHashes(cost Cost) error {
+	err := b.addCost(cost)
+	if b.hashedCount += cost.ScannedCount; b.limitsHashes && b.hashedCount > maxHashedPrefixes {
+		return kv.Errorf(kv.CodeTooLarge, "the commit's conditions compare more than the limit of %d prefixes of their keys with recent deletions: "+
+			"use fewer conditions, or newer versions", maxHashedPrefixes)
+	}
+	return err
+}
+
 // addCoveringWrite is addCost for one write of a range deletion, which covers any number of keys from firstKey on.
 func (b *commitBudget) addCoveringWrite(firstKey string) error {
+	b.total.ScannedCount += scannedKeysPerSeek // The listing of firstKey starts at the tree's root.
 	if b.countsCoveringAsMoved {
 		return cmp.Or(b.addRangeCost(Cost{KeyCount: 1}), b.addCost(Cost{CopiedBytes: len(firstKey)}))
 	}
@@ -156,9 +172,14 @@ func (b *commitBudget) addCoveringWrite(firstKey string) error {
 	return cmp.Or(kv.CheckLimit("count of the prefixes that cover the commit's ranges", b.coveringCount, kv.MaxCommitOperations), b.addCost(cost))
 }
 
-// addRewrite is addCost for the nodes that an append replaces in a value of version.
-func (b *commitBudget) addRewrite(byteCount int, version uint64) error {
-	if byteCount > 0 && b.entryFirstVersion != 0 && version >= b.entryFirstVersion && b.sharedRewriteCount < maxSharedRewrites {
+// addRewrite is addCost for the bytes that an append rewrites in a value of valueSize and version.
+func (b *commitBudget) addRewrite(valueSize int, version uint64) error {
+	byteCount := tree.ComputeRewrittenBytes(valueSize)
+	if byteCount == 0 {
+		// The editor copies an inline value into its buffer, which has its own bound. Any other write replaces the leaf too.
+		return b.addCost(Cost{CopiedBytes: valueSize})
+	}
+	if b.entryFirstVersion != 0 && version >= b.entryFirstVersion && b.sharedRewriteCount < maxSharedRewrites {
 		b.sharedRewriteCount++
 		return nil
 	}
@@ -203,7 +224,7 @@ func (k *Keyspace) StartCommit(context replicated.Context, user uint32, request 
 	}
 	if context.Level >= replicated.LevelIntegrity {
 		budget.isThrottled = budget.isThrottled && (rangeDebt > maxRangeDebt || k.rangeDebts.userTimes[user] > 0)
-		budget.maxRewrittenBytes, budget.limitsSeeks = k.GetMaxRewrittenBytes(), true
+		budget.maxRewrittenBytes, budget.limitsSeeks, budget.limitsHashes = k.GetMaxRewrittenBytes(), true, true
 		budget.isEntryFull = k.entry.copiedBytes >= budget.maxRewrittenBytes/2
 		if maxTime := k.backlog.computeMaxTime(user); maxTime != noTimeLimit {
 			budget.maxTime = maxTime

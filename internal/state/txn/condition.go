@@ -27,7 +27,7 @@ func (k *Keyspace) EvaluateCondition(condition *kv.Condition, level replicated.L
 			return item.Version <= condition.Version, nil
 		}
 		isDeleted, cost := k.deletions.mayHaveDeleted(condition.Key, condition.Version, level)
-		return !isDeleted, k.ReserveCost(cost)
+		return !isDeleted, k.writeSet.budget.addHashes(cost)
 	default:
 		return !item.Exists(), nil
 	}
@@ -36,7 +36,7 @@ func (k *Keyspace) EvaluateCondition(condition *kv.Condition, level replicated.L
 // isPrefixUnchanged evaluates a kv.ConditionPrefixUnchangedSince.
 func (k *Keyspace) isPrefixUnchanged(condition *kv.Condition) (isUnchanged bool, err error) {
 	isDeleted, cost := k.directories.mayHaveDeletedUnder(condition.Key, condition.Version, &k.deletions)
-	if err = k.ReserveCost(cost); isDeleted || err != nil {
+	if err = k.writeSet.budget.addHashes(cost); isDeleted || err != nil {
 		return false, err
 	}
 	isUnchanged = true

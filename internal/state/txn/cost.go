@@ -34,7 +34,7 @@ type Cost struct {
 	// LifetimeCount counts the leases and TTLs that are attached to keys, or that end with them.
 	LifetimeCount int
 	// CopiedBytes is read from the store and written again: moved and copied entries, the keys that a range or a lease
-	// deletes, and the chunks that appends rewrite.
+	// deletes, and the inline values and chunks that appends rewrite.
 	CopiedBytes int
 }
 
@@ -61,17 +61,32 @@ func (c Cost) EstimateNodeBytes(treeBytes uint64) uint64 {
 	return min(uint64(c.KeyCount)*nodeBytesPerKey, treeBytes) + uint64(c.CopiedBytes)
 }
 
-// MeasureRequest returns the part of the cost of an encoded wire.CommitBody that is known before it is executed.
+// MeasureRequest returns the part of the cost of an encoded wire.CommitBody that is known before it is executed,
+// with an upper bound on the directory records of its listed deletions.
 func MeasureRequest(body []byte) (cost Cost) {
-	conditionCount := wire.VisitOperations(body, func(operation kv.Operation) { cost = cost.Add(computeOperationCost(&operation)) })
+	var previousName string
+	conditionCount := wire.VisitOperations(body, func(operation kv.Operation) {
+		cost = cost.Add(computeOperationCost(&operation))
+		if operation.Kind == kv.OperationDelete || isPrefixDeletion(operation.Kind) {
+			cost, previousName = cost.Add(estimateRecordCost(operation.Key, previousName)), operation.Key
+		}
+	})
 	return cost.Add(Cost{KeyCount: conditionCount})
 }
 
+func isPrefixDeletion(kind kv.OperationKind) bool {
+	return kind == kv.OperationDeletePrefix || kind == kv.OperationDeleteRawPrefix
+}
+
 func computeOperationCost(operation *kv.Operation) Cost {
-	if operation.HasLifetime() || operation.Kind == kv.OperationPutGathered {
+	switch {
+	case operation.HasLifetime() || operation.Kind == kv.OperationPutGathered:
 		return Cost{KeyCount: 1, LifetimeCount: 1}
+	case isPrefixDeletion(operation.Kind):
+		return Cost{KeyCount: 1, ScannedCount: scannedKeysPerSeek} // It searches for both ends of its range.
+	default:
+		return Cost{KeyCount: 1}
 	}
-	return Cost{KeyCount: 1}
 }
 
 func computeRequestCost(conditionCount int, operations []kv.Operation) Cost {

@@ -82,6 +82,13 @@ func (t *directoryTable) recordDeletion(name string, isPrefix bool, version uint
 	return Cost{ScannedCount: max(addedCount-1, 0) * scannedKeysPerRecord}
 }
 
+// estimateRecordCost bounds the result of recordDeletion for name, if its commit has also deleted previousName.
+func estimateRecordCost(name, previousName string) Cost {
+	directory := findRecordedDirectory(name)
+	// One more record, for a prefix or a marker, is the one that Cost.KeyCount covers.
+	return Cost{ScannedCount: strings.Count(directory[measureCommonPrefix(directory, previousName):], "/") * scannedKeysPerRecord}
+}
+
 func findParentDirectory(directory string) string {
 	return directory[:strings.LastIndexByte(strings.TrimSuffix(directory, "/"), '/')+1]
 }

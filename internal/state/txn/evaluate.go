@@ -103,7 +103,7 @@ func (s *WriteSet) evaluateAppend(operation *kv.Operation) {
 		s.Err = kv.CheckLimit("value size in bytes after the append", before.size+len(operation.Value), kv.MaxValueBytes)
 	}
 	if s.Err == nil && before.position == 0 {
-		s.Err = s.budget.addRewrite(tree.ComputeRewrittenBytes(before.size), before.version)
+		s.Err = s.budget.addRewrite(before.size, before.version)
 	}
 	basePosition := int32(before.position)
 	if !before.exists {
