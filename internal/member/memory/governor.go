@@ -17,6 +17,9 @@ import (
 // refreshInterval separates the readings of the limits, which can change while the member runs.
 const refreshInterval = time.Second
 
+// openingInterval separates the checks of the heap while the store is opened. A load of tables allocates less than a step meanwhile.
+const openingInterval = 5 * time.Millisecond
+
 // fragmentedRefreshCount separates the collections of a member whose quota fragmentation has lowered.
 // Only a collection frees deleted nodes, and deletions allocate too little to start one.
 const fragmentedRefreshCount = 5
@@ -80,6 +83,7 @@ func StartGovernor(ctx context.Context, options Options) (*Governor, error) {
 	g.applyLimits(limits)
 	go g.followLimits(ctx, err != nil)
 	go g.maintainReserve(ctx)
+	go g.followOpening(ctx)
 	return g, nil
 }
 
@@ -95,6 +99,29 @@ func (g *Governor) followLimits(ctx context.Context, hasStartedWithError bool) {
 			g.applyLimits(limits)
 		}
 		<-ticker.C
+	}
+}
+
+// followOpening runs until SetHistory. The quotas may have followed a higher limit, so a checkpoint or a log may have more leases than fit.
+func (g *Governor) followOpening(ctx context.Context) {
+	ticker := time.NewTicker(openingInterval)
+	defer ticker.Stop()
+	for ; ctx.Err() == nil && g.history.Load() == nil; <-ticker.C {
+		g.checkOpening(g.current.Load())
+	}
+}
+
+// checkOpening ends the member if the heap and the slabs together exceed their budget, and a limit of the kernel has less than a step free.
+func (g *Governor) checkOpening(current *assessment) {
+	g.limitHeap(current)
+	liveBytes := readLiveHeapBytes()
+	usedBytes := liveBytes + slab.ReadUsage().OccupiedBytes
+	// relieveShortage decides for a store whose heap is of an ordinary size.
+	if liveBytes <= current.heapBytes/2 || current.hasRoomForTables() {
+		return
+	}
+	if short, isShort := findShortLimit(current.stepBytes); isShort {
+		g.reportExhaustion(usedBytes, short)
 	}
 }
 
@@ -150,7 +177,8 @@ func (g *Governor) limitHeap(current *assessment) {
 	excessBytes := slabBytes - min(current.nodeBytes, slabBytes)
 	if current.selected.isRlimit && g.history.Load() == nil {
 		// The size of a store that is being opened is unknown, and what its replay maps for the heap never serves the slabs.
-		excessBytes = current.heapBytes
+		// But a limit near the live size, as with a full deduplication table, would only make the collector run all the time.
+		excessBytes = max(excessBytes, current.heapBytes-min(2*readLiveHeapBytes(), current.heapBytes))
 	}
 	heapBytes := current.heapBytes - min(excessBytes, current.heapBytes*3/4)
 	// The runtime's limit is soft, and large objects fragment its address space.
@@ -179,10 +207,15 @@ func (g *Governor) CheckImport() error {
 	return nil
 }
 
-// hasRoomForImport lets the heap, which has the leases and their keys, use what the nodes leave free. It needs a quarter more than is live.
+func readLiveHeapBytes() uint64 { return readRuntimeMetric("/gc/heap/live:bytes") }
+
 func (b budget) hasRoomForImport() bool {
-	occupiedBytes := slab.ReadUsage().OccupiedBytes
-	return occupiedBytes <= b.nodeBytes && occupiedBytes+readRuntimeMetric("/gc/heap/live:bytes")*5/4 <= b.nodeBytes+b.heapBytes
+	return slab.ReadUsage().OccupiedBytes <= b.nodeBytes && b.hasRoomForTables()
+}
+
+// hasRoomForTables lets the heap, which has the leases and their keys, use what the nodes leave free. It needs a quarter more than is live.
+func (b budget) hasRoomForTables() bool {
+	return slab.ReadUsage().OccupiedBytes+readLiveHeapBytes()*5/4 <= b.nodeBytes+b.heapBytes
 }
 
 func (b budget) fitsAfterCollection() bool {
@@ -246,11 +279,15 @@ func (g *Governor) checkExhaustion(current *assessment) {
 	g.checkedBytes = occupiedBytes
 	debug.FreeOSMemory()
 	if short, isShort := findShortLimit(exitSteps * current.stepBytes); isShort {
-		g.options.OnExhausted(fmt.Errorf("out of memory: the store's data has taken %d MiB so far, and %s. Nothing was lost: "+
-			"start the member with a higher limit. If the other members serve, you can instead delete data, "+
-			"and start it with an empty data directory", occupiedBytes>>20,
-			kv.MemoryLimit{Member: g.options.MemberName, Cause: short.cause, Bytes: short.totalBytes}))
+		g.reportExhaustion(occupiedBytes, short)
 	}
+}
+
+func (g *Governor) reportExhaustion(dataBytes uint64, short limit) {
+	g.options.OnExhausted(fmt.Errorf("out of memory: the store's data has taken %d MiB so far, and %s. Nothing was lost: "+
+		"start the member with a higher limit. If the other members serve, you can instead delete data, "+
+		"and start it with an empty data directory", dataBytes>>20,
+		kv.MemoryLimit{Member: g.options.MemberName, Cause: short.cause, Bytes: short.totalBytes}))
 }
 
 // findShortLimit returns a limit of the kernel that has less than freeBytes free.

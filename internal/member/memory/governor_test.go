@@ -174,3 +174,36 @@ func TestShortageAdvancesRequiredExportInSteps(t *testing.T) {
 	}
 	editor.Finish()
 }
+
+func TestHeapLimitOfOpeningStoreExceedsLiveHeap(t *testing.T) {
+	const tableBytes = 128 << 20
+	g, table := newGovernor(t, false), make([]byte, tableBytes)
+	runtime.GC()
+	g.checkOpening(&assessment{budget: divideLimit(1 << 30), selected: limit{isRlimit: true}})
+	if limitBytes := debug.SetMemoryLimit(-1); limitBytes < tableBytes*3/2 || limitBytes > 2*tableBytes {
+		t.Errorf("the heap's limit is %d MiB beside a table of %d MiB, expected 1.5 to 2 times that", limitBytes>>20, tableBytes>>20)
+	}
+	runtime.KeepAlive(table)
+}
+
+func TestTablesOfOpeningStoreExhaustAnRlimit(t *testing.T) {
+	// The margin is below a step, and leaves the test room.
+	const stepBytes, marginBytes, heapBytes = 1 << 30, 768 << 20, 128 << 20
+	defer debug.SetMemoryLimit(math.MaxInt64)
+	for tableBytes, expectsExhaustion := range map[int]bool{heapBytes * 5 / 8: false, heapBytes: true} {
+		var exhaustion error
+		g, table := &Governor{options: Options{OnExhausted: func(err error) { exhaustion = err }}, maxHeapBytes: math.MaxInt64}, make([]byte, tableBytes)
+		tree.Reclaim()
+		current := &assessment{budget: budget{heapBytes: heapBytes, nodeBytes: slab.ReadUsage().OccupiedBytes, stepBytes: stepBytes}}
+		var original unix.Rlimit
+		status, err := readProcessStatus()
+		if err = errors.Join(err, unix.Getrlimit(unix.RLIMIT_DATA, &original)); err == nil {
+			err = unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: status.VmData + marginBytes, Max: original.Max})
+		}
+		g.checkOpening(current)
+		if err = errors.Join(err, unix.Setrlimit(unix.RLIMIT_DATA, &original)); err != nil || (exhaustion != nil) != expectsExhaustion {
+			t.Errorf("a table of %d bytes gives exhaustion %v and error %v, expected exhaustion: %t", tableBytes, exhaustion, err, expectsExhaustion)
+		}
+		runtime.KeepAlive(table)
+	}
+}
