@@ -108,6 +108,17 @@ func buildScatteredShape(addElement func(commit *kv.Txn, key string)) amplifying
 	}
 }
 
+func buildPrefixConditionShape(valueBytes int) amplifyingShape {
+	return amplifyingShape{
+		func() []kv.Txn { return buildPuts("a/", 4000, valueBytes, 0) }, 200,
+		func(int, *rand.Rand) kv.Txn {
+			commit := buildTxn(kv.Operation{Kind: kv.OperationPut, Key: "k"})
+			commit.Conditions = []kv.Condition{{Kind: kv.ConditionPrefixUnchangedSince, Key: "a/", Version: 1}}
+			return commit
+		},
+	}
+}
+
 func listAmplifyingShapes() map[string]amplifyingShape {
 	const leaseCount, leaseKeyCount = 8, 2000
 	shapes := map[string]amplifyingShape{
@@ -142,14 +153,8 @@ func listAmplifyingShapes() map[string]amplifyingShape {
 				return buildTxn(kv.Operation{Kind: kv.OperationDeleteRange, Key: fmt.Sprint("a/", start), Value: fmt.Append(nil, "a/", start+99)})
 			},
 		},
-		"prefix conditions": {
-			func() []kv.Txn { return buildPuts("a/", 4000, 0, 0) }, 200,
-			func(int, *rand.Rand) kv.Txn {
-				commit := buildTxn(kv.Operation{Kind: kv.OperationPut, Key: "k"})
-				commit.Conditions = []kv.Condition{{Kind: kv.ConditionPrefixUnchangedSince, Key: "a/", Version: 1}}
-				return commit
-			},
-		},
+		"prefix conditions":                  buildPrefixConditionShape(0),
+		"prefix conditions on inline values": buildPrefixConditionShape(kv.MaxInlineBytes),
 		"conditions after deletions of every length": {
 			func() []kv.Txn {
 				deletions := make([]kv.Operation, len(longName))

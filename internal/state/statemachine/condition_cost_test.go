@@ -60,3 +60,19 @@ func TestHashedPrefixesOfOneCommitAreLimitedFromLevelIntegrity(t *testing.T) {
 		requireEqual(t, fmt.Sprintf("result of %+v", variant), d.applyBatch(0, AppendCommit(nil, 1, body)).Commits[0].Reply.Result, variant.expected)
 	}
 }
+
+func TestVisitsCountInlineValues(t *testing.T) {
+	const keyCount = 100
+	for valueBytes, expectedCount := range map[int]int{63: keyCount, 200: 4 * keyCount, kv.MaxInlineBytes: 9 * keyCount, kv.MaxInlineBytes + 1: keyCount} {
+		d := newCostDriver(NewestLevel)
+		d.commitOperations(repeatOperation(kv.Operation{Kind: kv.OperationPut, Key: "a/", Value: make([]byte, valueBytes)}, keyCount)...)
+		for _, request := range []kv.Txn{
+			{Conditions: []kv.Condition{{Kind: kv.ConditionPrefixUnchangedSince, Key: "a/", Version: d.version}}, Operations: []kv.Operation{buildPut("k", "")}},
+			{Operations: []kv.Operation{{Kind: kv.OperationCopy, Key: "a/", Value: []byte("b/"), Delta: kv.AllKeys}}},
+		} {
+			d.sequence++
+			body := new(wire.Codec).Append(nil, &wire.CommitBody{ID: wire.CommitID{Sequence: d.sequence}, RecentIndex: d.index, Txn: request})
+			requireEqual(t, fmt.Sprintf("visits of values of %d bytes", valueBytes), d.applyBatch(0, AppendCommit(nil, 1, body)).Cost.ScannedCount, expectedCount)
+		}
+	}
+}

@@ -134,10 +134,14 @@ func (b *commitBudget) addRangeCost(cost Cost) error {
 	}
 }
 
-// addScan is addRangeCost for the visit of key.
-func (b *commitBudget) addScan(key string) error {
-	b.total.ScannedCount += len(key) / scannedBytesPerKey
-	b.unlimitedRangeCost.ScannedCount += len(key) / scannedBytesPerKey
+// addScan is addRangeCost for the visit of key, whose value has valueSize.
+func (b *commitBudget) addScan(key string, valueSize uint32) error {
+	addedCount := len(key) / scannedBytesPerKey
+	if valueSize <= kv.MaxInlineBytes {
+		addedCount += min(int(valueSize), maxScannedValueBytes) / scannedBytesPerKey
+	}
+	b.total.ScannedCount += addedCount
+	b.unlimitedRangeCost.ScannedCount += addedCount
 	return b.addRangeCost(Cost{ScannedCount: 1})
 }
 

@@ -41,7 +41,7 @@ func (k *Keyspace) isPrefixUnchanged(condition *kv.Condition) (isUnchanged bool,
 	}
 	isUnchanged = true
 	k.editor.Scan(condition.Key, computePrefixEnd(condition.Key), func(key string, item kv.Item) bool {
-		isUnchanged, err = item.Version <= condition.Version, k.writeSet.budget.addScan(key)
+		isUnchanged, err = item.Version <= condition.Version, k.writeSet.budget.addScan(key, item.Size)
 		return isUnchanged && err == nil
 	})
 	return isUnchanged, err

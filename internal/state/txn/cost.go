@@ -14,8 +14,9 @@ const (
 	// timePerLifetime covers the attachment of a lease or a TTL, and its expiry.
 	timePerLifetime   = 12 * time.Microsecond
 	timePerCopiedByte = 2 * time.Nanosecond
-	// A scanned key counts once more for each scannedBytesPerKey of its length.
-	scannedBytesPerKey = 64
+	// A scanned key counts once more for each scannedBytesPerKey of its length, and of the first maxScannedValueBytes of an inline
+	// value: the fewer entries a leaf holds, the more nodes a scan reads.
+	scannedBytesPerKey, maxScannedValueBytes = 64, 512
 )
 
 const (

@@ -187,7 +187,7 @@ func (s *WriteSet) listKeys(start, end string, limit int) []listedKey {
 	unwrittenCount := len(keys)
 	var deletedKeys []string
 	for key := range s.ranges.writtenKeys.Ascend(btreemap.GE(start), btreemap.LT(end)) {
-		if len(keys)-unwrittenCount == limit || !s.addScan(key) {
+		if len(keys)-unwrittenCount == limit || !s.addScan(key, 0) {
 			break
 		}
 		if state := s.findState(key); state.exists {
@@ -226,7 +226,7 @@ func (s *WriteSet) listUnwrittenKeys(start, end string, limit int) (keys []liste
 				}
 				s.ranges.scanStarts[start] = max(cursor, key+"\x00")
 			}
-			return s.addScan(key) && cursor == "" && len(keys) < limit
+			return s.addScan(key, item.Size) && cursor == "" && len(keys) < limit
 		})
 		if cursor != "" && s.Err == nil {
 			s.Err = s.budget.addSeek()
@@ -241,9 +241,9 @@ func (s *WriteSet) addRangeCost(cost Cost) {
 	}
 }
 
-func (s *WriteSet) addScan(key string) (mayContinue bool) {
+func (s *WriteSet) addScan(key string, valueSize uint32) (mayContinue bool) {
 	if s.Err == nil {
-		s.Err = s.budget.addScan(key)
+		s.Err = s.budget.addScan(key, valueSize)
 	}
 	return s.Err == nil
 }
