@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"strings"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -32,9 +33,9 @@ func (m *Machine) applyRenewal(tag uint64, body []byte) {
 	m.pending.Renewals = append(m.pending.Renewals, RenewalEvent{tag, wire.RenewReply{Version: m.version, TTLs: ttls}})
 }
 
+// isLockKey reports whether a sequential put created key. Every such key is a contender for the lock of its directory, whatever its value.
 func (m *Machine) isLockKey(key string) bool {
-	item := m.keys.GetEditor().Item(key)
-	return !item.IsChunked() && kv.IsLockValue(item.Data)
+	return key == kv.FormatSequentialKey(key[:strings.LastIndexByte(key, '/')+1], m.keys.GetEditor().Item(key).Version)
 }
 
 // executeLeaseOperation commits a valid grant or revocation.

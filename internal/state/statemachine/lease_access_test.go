@@ -62,22 +62,31 @@ func TestLeaseOfTwoJobsOutlivesTheFirstGrant(t *testing.T) {
 }
 
 func TestLeaseIsNotRenewedWithoutItsLock(t *testing.T) {
-	lockValue := []byte(kv.LockMarker + "0123456789abcdef")
 	for level, expected := range map[FeatureLevel]time.Duration{LevelCapacity: time.Minute, LevelIntegrity: wire.DeniedTTL} {
 		for _, kind := range []kv.PolicyChangeKind{kv.ChangeRevoke, kv.ChangeGrantRead} {
-			for _, key := range []string{"b/before", "b/lock"} {
-				d, id := startLeaseOfUser(level)
-				d.commitAs(1, kv.Operation{Kind: kv.OperationPut, Key: key, Value: lockValue, Lease: id})
-				d.changePolicy(buildChange(kind, 1, "b/"))
-				requireEqual(t, "renewal", d.renewAs(1, id), expected)
-				requireEqual(t, "repeated renewal", d.renewAs(1, id), expected)
-				requireEqual(t, "revocation", d.commitAs(1, kv.Operation{Kind: kv.OperationRevokeLease, Lease: id}).Result, kv.CodeOK)
-				requireEqual(t, "values", []string{d.readValue("a/leased"), d.readValue(key)}, []string{"", string(lockValue)})
-				d.applyBatch(time.Minute, nil)
-				requireEqual(t, "value at the deadline", d.readValue(key), "")
+			for _, prefix := range []string{"b/before/", "b/lock/"} {
+				for _, value := range []string{kv.LockMarker + "0123456789abcdef", "", "node7"} {
+					d, id := startLeaseOfUser(level)
+					put := kv.Operation{Kind: kv.OperationPutSequential, Key: prefix, Value: []byte(value), Lease: id}
+					key := kv.FormatSequentialKey(prefix, d.commitAs(1, put).Version)
+					d.changePolicy(buildChange(kind, 1, "b/"))
+					requireEqual(t, "renewal", d.renewAs(1, id), expected)
+					requireEqual(t, "repeated renewal", d.renewAs(1, id), expected)
+					requireEqual(t, "revocation", d.commitAs(1, kv.Operation{Kind: kv.OperationRevokeLease, Lease: id}).Result, kv.CodeOK)
+					requireEqual(t, "values", []string{d.readValue("a/leased"), d.readValue(key)}, []string{"", value})
+					d.applyBatch(time.Minute, nil)
+					requireEqual(t, "value at the deadline", d.readValue(key), "")
+				}
 			}
 		}
 	}
+}
+
+func TestLeaseIsRenewedWithoutKeyThatOnlyLooksSequential(t *testing.T) {
+	d, id := startLeaseOfUser(LevelIntegrity)
+	d.commitAs(1, kv.Operation{Kind: kv.OperationPut, Key: kv.FormatSequentialKey("b/", 1<<40), Lease: id})
+	d.changePolicy(buildChange(kv.ChangeRevoke, 1, "b/"))
+	requireEqual(t, "renewal", d.renewAs(1, id), time.Minute)
 }
 
 // The renewal shares an entry with the deletion, so the lease's index still has the deleted key.
