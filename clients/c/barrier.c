@@ -10,10 +10,8 @@ struct barrier {
   struct call *call;
   struct round_call *round_call;
   round_access access;
-  bool is_resolved; // the call's result is the round's outcome
-  // A call from the should_cancel of another, as from a Python signal handler, cannot wait for that one. It shares its arrival.
-  struct barrier *interrupted_call;
-  bool is_ended_by_nested_call;
+  bool is_resolved;   // the call's result is the round's outcome
+  bool was_preempted; // a nested call has taken the round over, so the rank may have arrived
   rootcast_bytes name, printed_name;
   int rank, size;
   // These are a joined_round, and the ticket of a call that resumes none.
@@ -31,13 +29,6 @@ struct barrier {
 static void try_acquire_round(struct barrier *barrier) {
   struct joined_round joined = {0};
   barrier->access = acquire_round(barrier->round_call, barrier, &joined);
-  struct barrier *outer = barrier->access == ROUND_BUSY ? find_interrupted_acquirer(barrier->round_call) : NULL;
-  // Without a position, the outer call could still arrive in a later round.
-  if (outer && outer->ticket != 0 && !outer->is_since) {
-    barrier->access = ROUND_ACQUIRED;
-    barrier->interrupted_call = outer;
-    joined = (struct joined_round){outer->position, outer->ticket, false};
-  }
   barrier->position = joined.position;
   barrier->ticket = joined.ticket;
   barrier->is_since = joined.is_since;
@@ -137,6 +128,15 @@ static rootcast_status abort_barrier(const struct barrier *barrier, const char *
   for (size_t index = 0; index < printed_count; index++)
     extend_error("%s %" PRIu32, index == 0 ? "; missing ranks:" : ",", barrier->missing_ranks[index]);
   if (barrier->missing_count > printed_count) extend_error(", and %" PRIu32 " more", barrier->missing_count - printed_count);
+  return ROOTCAST_BARRIER_ABORTED;
+}
+
+// The cause is the thread's last error.
+static rootcast_status abort_with_cause(const struct barrier *barrier, const char *reason) {
+  char cause[sizeof last_error.message];
+  strcpy(cause, last_error.message);
+  abort_barrier(barrier, reason);
+  extend_error(" of rank %d: %s", barrier->rank, cause);
   return ROOTCAST_BARRIER_ABORTED;
 }
 
@@ -253,29 +253,76 @@ static void reset_barrier(struct barrier *barrier, struct call *call, struct rou
                               .new_ticket = draw_below(MAX_TICKET) + 1};
 }
 
-// Passes the state of the round to the session. Returns the round's outcome if the call has one, or else the status of result.
-static rootcast_status finish_barrier(const struct barrier *barrier, struct round_outcome result) {
-  struct barrier *outer = barrier->interrupted_call;
-  if (barrier->is_ended_by_nested_call || (outer && outer->is_ended_by_nested_call)) return read_outcome(barrier->round_call);
-  if (barrier->is_resolved) {
-    end_round(barrier->round_call, result);
-    if (outer) outer->is_ended_by_nested_call = true;
-  } else if (barrier->access == ROUND_ACQUIRED && !outer) {
-    release_round(barrier->round_call, (struct joined_round){barrier->position, barrier->ticket, barrier->is_since});
-  }
-  return barrier->is_resolved || result.status == ROOTCAST_OK ? read_outcome(barrier->round_call) : result.status;
+static void release_joined_round(const struct barrier *barrier) {
+  release_round(barrier->round_call, (struct joined_round){barrier->position, barrier->ticket, barrier->is_since});
 }
 
-static rootcast_status commit_before_barrier(struct barrier *barrier, rootcast_txn txn, rootcast_token *written) {
-  rootcast_status status = run_fence_commit(barrier->call, txn, barrier, written);
+// Passes the state of the round to the session. Returns the round's outcome if the call has one, or else the status of result.
+static rootcast_status finish_barrier(const struct barrier *barrier, struct round_outcome result) {
+  if (barrier->is_resolved) {
+    end_round(barrier->round_call, result);
+  } else if (barrier->access == ROUND_ACQUIRED) {
+    release_joined_round(barrier);
+  }
+  if (barrier->is_resolved || result.status == ROOTCAST_OK) return read_outcome(barrier->round_call);
+  return barrier->was_preempted && rootcast_is_retryable(result.status) ? abort_wait(barrier) : result.status;
+}
+
+// Follows the writes, and returns their status. The outcomes after since_version may be evicted.
+static rootcast_status narrow_resumption(struct barrier *barrier, rootcast_status status, const rootcast_token *written) {
   if (status == ROOTCAST_OUTCOME_UNKNOWN || barrier->ticket != barrier->new_ticket) return status;
-  // A broker lets a rank arrive only after its part was applied. The outcomes after since_version may be evicted.
+  // A broker lets a rank arrive only after its part was applied.
   if (status != ROOTCAST_OK) {
     barrier->ticket = 0;
   } else if (barrier->is_since) {
     barrier->position = written->version - 1;
   }
   return status;
+}
+
+static rootcast_status commit_before_barrier(struct barrier *barrier, rootcast_txn txn, rootcast_token *written) {
+  return narrow_resumption(barrier, run_fence_commit(barrier->call, txn, barrier, written), written);
+}
+
+// The rank may arrive only after the writes of outer. If they fail, outer keeps the round, and learns their result itself.
+static rootcast_status complete_outer_writes(const struct barrier *barrier, struct barrier *outer) {
+  struct call *call = barrier->call;
+  rootcast_token written = {0};
+  rootcast_status status = continue_fence_commit(call, outer->call->fence_commit, &written);
+  call->is_preempted = false; // A call that is nested in this one may have completed them.
+  if (status == ROOTCAST_OK) return narrow_resumption(outer, status, &written);
+  if (call->is_canceled || call->session->client->is_closed) return describe_call_end(call);
+  return abort_with_cause(barrier, "lacks the writes of an interrupted call");
+}
+
+// A call from the should_cancel of the round's acquirer, as from a Python signal handler, cannot wait for that outer call.
+// It releases the round as a cancellation of the outer call would, and both then resume the round in turn.
+static rootcast_status start_round_access(struct barrier *barrier) {
+  try_acquire_round(barrier);
+  struct barrier *outer = barrier->access == ROUND_BUSY ? find_interrupted_acquirer(barrier->round_call) : NULL;
+  if (!outer) return ROOTCAST_OK;
+  if (outer->size != barrier->size)
+    return set_error(ROOTCAST_INVALID_ARGUMENT, "rank %d waits at barrier %s with size %d, and a nested call has size %d",
+                     barrier->rank, quote_bytes(barrier->printed_name).text, outer->size, barrier->size);
+  if (outer->call->fence_commit) RETURN_IF_ERROR(complete_outer_writes(barrier, outer));
+  if (outer->access == ROUND_ACQUIRED) {
+    if (outer->has_fence_reply) keep_round(outer, outer->fence_position, false);
+    release_joined_round(outer);
+    outer->access = ROUND_BUSY;
+    outer->call->is_preempted = true;
+  }
+  try_acquire_round(barrier);
+  return ROOTCAST_OK;
+}
+
+// Reports whether a nested call has taken the round over, and then makes barrier resume it.
+static bool resume_preempted_call(struct barrier *barrier) {
+  if (!barrier->call->is_preempted) return false;
+  barrier->call->is_preempted = false;
+  reset_barrier(barrier, barrier->call, barrier->round_call, barrier->name, barrier->size);
+  barrier->was_preempted = true;
+  try_acquire_round(barrier);
+  return true;
 }
 
 rootcast_status run_fence(struct round_call *round_call, int size, rootcast_txn txn, const rootcast_options *options) {
@@ -286,13 +333,15 @@ rootcast_status run_fence(struct round_call *round_call, int size, rootcast_txn 
   if (has_writes) RETURN_IF_ERROR(check_txn(txn));
   struct barrier barrier;
   reset_barrier(&barrier, &call, round_call, round_call->name, size);
-  try_acquire_round(&barrier);
+  RETURN_IF_ERROR(start_round_access(&barrier));
   rootcast_token written = {0};
   struct round_outcome result = {.status = has_writes ? commit_before_barrier(&barrier, txn, &written) : ROOTCAST_OK};
   if (result.status != ROOTCAST_OK) return finish_barrier(&barrier, result);
-  result.status = await_round_access(&barrier);
-  if (result.status == ROOTCAST_OK && barrier.access == ROUND_ACQUIRED)
-    result.status = pass_barrier(&barrier, written.store, &result.token);
+  do {
+    result.status = await_round_access(&barrier);
+    if (result.status == ROOTCAST_OK && barrier.access == ROUND_ACQUIRED)
+      result.status = pass_barrier(&barrier, written.store, &result.token);
+  } while (resume_preempted_call(&barrier));
   rootcast_status status = finish_barrier(&barrier, result);
   if (status == ROOTCAST_OK || !has_writes) return status;
   if (rootcast_is_retryable(status)) status = abort_wait(&barrier); // a repeated call would write again
@@ -333,11 +382,7 @@ static rootcast_status contribute_value(struct barrier *barrier, char *key, root
     rootcast_status status = commit_before_barrier(barrier, (rootcast_txn){.operations = &put, .operation_count = 1}, &written);
     if (status == ROOTCAST_OUTCOME_UNKNOWN) {
       if (barrier->call->is_canceled || barrier->call->session->client->is_closed) return describe_call_end(barrier->call);
-      char reason[sizeof last_error.message];
-      strcpy(reason, last_error.message);
-      abort_barrier(barrier, "may lack the value");
-      extend_error(" of rank %d: %s", barrier->rank, reason);
-      return ROOTCAST_BARRIER_ABORTED;
+      return abort_with_cause(barrier, "may lack the value");
     }
     RETURN_IF_ERROR(status);
   }
@@ -474,11 +519,15 @@ rootcast_status run_allgather(struct round_call *round_call, int size, rootcast_
   memcpy(key + name.size, GATHER_SUFFIX "/", suffix_size + 1);
   struct barrier barrier;
   reset_barrier(&barrier, &call, round_call, (rootcast_bytes){key, name.size + suffix_size}, size);
-  try_acquire_round(&barrier);
+  RETURN_IF_ERROR(start_round_access(&barrier));
   bool is_concurrent = barrier.access == ROUND_BUSY;
-  struct round_outcome result = {.status = await_round_access(&barrier)};
-  if (result.status == ROOTCAST_OK && barrier.access == ROUND_ACQUIRED)
-    result.status = gather_values(&barrier, key, value, &result);
+  struct round_outcome result = {0};
+  do {
+    rootcast_free_result(&result.values);
+    result.status = await_round_access(&barrier);
+    if (result.status == ROOTCAST_OK && barrier.access == ROUND_ACQUIRED)
+      result.status = gather_values(&barrier, key, value, &result);
+  } while (resume_preempted_call(&barrier));
   RETURN_IF_ERROR(finish_barrier(&barrier, result));
   if (barrier.access == ROUND_ACQUIRED) return ROOTCAST_OK;
   // The values are from another call of the session, which this one resumes unless they overlapped.
@@ -486,6 +535,7 @@ rootcast_status run_allgather(struct round_call *round_call, int size, rootcast_
   if (values->entry_count != (size_t)size)
     return set_error(ROOTCAST_INVALID_ARGUMENT, "allgather %s completed with size %zu, and rank %d resumed it with size %d",
                      quote_bytes(name).text, values->entry_count, barrier.rank, size);
+  is_concurrent |= barrier.was_preempted;
   if (is_concurrent && compare_bytes(values->entries[barrier.rank].value, value) != 0) return report_other_value(&barrier);
   return ROOTCAST_OK;
 }

@@ -17,7 +17,8 @@ rootcast_status start_call(struct call *call, rootcast_session *session, const r
 }
 
 bool has_call_ended(const struct call *call) {
-  return call->is_canceled || call->is_interrupted || call->session->client->is_closed || read_clock() >= call->deadline;
+  return call->is_canceled || call->is_interrupted || call->is_preempted || call->session->client->is_closed ||
+         read_clock() >= call->deadline;
 }
 
 static void check_cancellation(struct call *call) {

@@ -21,6 +21,10 @@ struct commit {
   // barrier is set for the writes of a fence, whose retry may get a reply without results.
   struct barrier *barrier;
   bool is_mergeable;
+  // These are for continue_fence_commit. runner is the call that runs the attempts, or NULL. token is that of a success.
+  struct call *runner;
+  bool is_in_flight, is_merged, is_applied;
+  rootcast_token token;
   struct sent_commit *sent; // that of run_repeatable_commit
 };
 
@@ -205,7 +209,17 @@ static void handle_commit_reply(struct request *request, struct commit *commit) 
   }
 }
 
+// Follows an attempt that may be in the log.
+static void record_uncertain_attempt(struct commit *commit) {
+  commit->is_uncertain = true;
+  if (commit->is_merged && !commit->has_outcome) resume_fence_arrival(commit->barrier);
+}
+
 static void send_commit(struct request *request, struct commit *commit) {
+  if (request->call->is_preempted) {
+    abandon_attempt(request, "the call was preempted");
+    return;
+  }
   const struct connection *connection = request->connection;
   uint64_t merge_group = commit->is_mergeable && !commit->is_uncertain ? compute_merge_group(commit->barrier, connection) : 0;
   // The ID of a part names its group, so another group takes a new body.
@@ -227,14 +241,17 @@ static void send_commit(struct request *request, struct commit *commit) {
   append_uint(frame, commit->is_uncertain ? 0 : MAX_INDEX_AGE);
   if (merge_group != 0) append_fence_arrival(frame, commit->barrier, connection);
   if (commit->sent) *commit->sent = (struct sent_commit){commit->body, commit->body_store};
+  commit->is_merged = merge_group != 0;
+  commit->is_in_flight = true;
   if (exchange_frames(request)) handle_commit_reply(request, commit);
+  if (request->call->is_preempted) return; // The nested call has recorded this attempt.
+  commit->is_in_flight = false;
   if (request->status == ROOTCAST_OUTCOME_UNKNOWN) {
     // The broker lost track of this attempt. Sending the same body again finds the outcome.
     request->status = ROOTCAST_UNAVAILABLE;
     request->was_refused = false;
   }
-  if (request->was_sent && !request->was_refused) commit->is_uncertain = true;
-  if (merge_group != 0 && commit->is_uncertain && !commit->has_outcome) resume_fence_arrival(commit->barrier);
+  if (request->was_sent && !request->was_refused) record_uncertain_attempt(commit);
 }
 
 // An attempt may follow that of an earlier call, whose outcome was unknown. The caller frees the body.
@@ -285,10 +302,36 @@ rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *
   return run_attempts(call, (struct commit){.txn = txn, .sums = sums}, token);
 }
 
+rootcast_status continue_fence_commit(struct call *call, struct commit *commit, rootcast_token *token) {
+  while (!commit->is_applied) {
+    if (commit->runner) {
+      commit->runner->is_preempted = true;
+      if (commit->is_in_flight) record_uncertain_attempt(commit);
+      commit->is_in_flight = commit->is_mergeable = false;
+    }
+    commit->runner = call;
+    // Only a success is kept. Another attempt gets the recorded refusal again.
+    commit->has_outcome = call->is_preempted = false;
+    rootcast_token written = {0};
+    rootcast_status status = continue_attempts(call, commit, &written);
+    if (call->is_preempted) continue;
+    commit->runner = NULL;
+    RETURN_IF_ERROR(explain_refusal(status));
+    commit->is_applied = true;
+    commit->token = written;
+  }
+  *token = commit->token;
+  return ROOTCAST_OK;
+}
+
 rootcast_status run_fence_commit(struct call *call, rootcast_txn txn, struct barrier *barrier, rootcast_token *token) {
   bool is_mergeable = measure_txn(txn) + (txn.operation_count + 1) * MAX_OPERATION_OVERHEAD_BYTES <= MAX_PART_BYTES;
-  return explain_refusal(
-      run_attempts(call, (struct commit){.txn = txn, .barrier = barrier, .is_mergeable = is_mergeable}, token));
+  struct commit commit = {.txn = txn, .barrier = barrier, .is_mergeable = is_mergeable};
+  call->fence_commit = &commit;
+  rootcast_status status = continue_fence_commit(call, &commit, token);
+  call->fence_commit = NULL;
+  free(commit.body.data);
+  return status;
 }
 
 static rootcast_status commit_txn(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,

@@ -72,7 +72,7 @@ static bool wait_for_socket(struct request *request, short events, int64_t until
     abandon_wait(request, "the broker is silent");
   } else {
     wait_for_events(request->call, request->connection->socket, events, MIN(until, request->next_tick_time));
-    if (!request->call->is_canceled) return true;
+    if (!request->call->is_canceled && !request->call->is_preempted) return true;
     abandon_wait(request, "the call was canceled");
   }
   return false;

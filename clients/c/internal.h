@@ -183,7 +183,7 @@ struct barrier;
 void free_rounds(rootcast_session *session);
 // With ROUND_ACQUIRED it sets joined, and release_round or end_round must follow.
 round_access acquire_round(const struct round_call *call, struct barrier *acquirer, struct joined_round *joined);
-// Returns the acquirer of a barrier's round if this thread is running its should_cancel, and otherwise NULL.
+// Returns the acquirer of the round if this thread is running its should_cancel, and otherwise NULL.
 struct barrier *find_interrupted_acquirer(const struct round_call *call);
 void release_round(const struct round_call *call, struct joined_round joined);
 // Takes the values of outcome, and copies last_error if it is a failure.
@@ -206,6 +206,9 @@ struct call {
   // Input on this connection, unless it is NULL, sets is_interrupted, which ends the current request.
   const struct connection *interrupting_connection;
   bool is_interrupted;
+  // Set by a call from this one's should_cancel that has continued its work. It ends the current request, whose reply is ignored.
+  bool is_preempted;
+  struct commit *fence_commit; // set during run_fence_commit
   uint64_t broker_version;
   // The error that a timeout reports.
   rootcast_status last_status;
@@ -304,6 +307,8 @@ void take_fence_arrival(struct decoder *reply, struct barrier *barrier, bool is_
 void resume_fence_arrival(struct barrier *barrier);
 // Commits a valid txn, together with the arrival at barrier if that is possible. It is in commit.c.
 rootcast_status run_fence_commit(struct call *call, rootcast_txn txn, struct barrier *barrier, rootcast_token *token);
+// Runs the attempts of a call's fence_commit for that call, or for one nested in it, which preempts the attempt in progress.
+rootcast_status continue_fence_commit(struct call *call, struct commit *commit, rootcast_token *token);
 
 // move.c
 

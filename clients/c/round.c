@@ -92,8 +92,7 @@ round_access acquire_round(const struct round_call *call, struct barrier *acquir
 struct barrier *find_interrupted_acquirer(const struct round_call *call) {
   const struct round *round = call->round;
   pthread_mutex_lock(&state_mutex);
-  bool is_own =
-      round->is_acquired && !round->has_outcome && !round->is_gather && pthread_equal(round->acquirer_thread, pthread_self());
+  bool is_own = round->is_acquired && !round->has_outcome && pthread_equal(round->acquirer_thread, pthread_self());
   struct barrier *acquirer = is_own ? round->acquirer : NULL;
   pthread_mutex_unlock(&state_mutex);
   return acquirer;

@@ -4,5 +4,5 @@
 - **Symptom:** a Python handler that called the barrier at which its thread was waiting timed out, although the round completed.
 - **Cause:** one call at a time acquires a round, and that call was below the handler on the same stack.
 - **Fix:** a nested call arrives with the position and the ticket of the interrupted one, and both get the outcome.
-- **Limit:** it still waits while the interrupted call has no position: during its lookup, in a merged fence, and in an allgather. That call could otherwise count in the next round.
+- **Limit:** it still waited while the interrupted call had no position. [A takeover](signal-handler-waits-for-own-round.md) has replaced this fix.
 - **Test:** `test_signal_handler_shares_barrier_that_it_interrupts`.
