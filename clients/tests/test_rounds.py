@@ -8,7 +8,7 @@ import signal
 import sys
 import threading
 from collections.abc import Awaitable, Iterator
-from concurrent.futures import Executor
+from concurrent.futures import Executor, Future
 from types import FrameType
 from typing import Any
 
@@ -16,7 +16,7 @@ import pytest
 
 import rootcast
 import rootcast.asyncio
-from cluster import Cluster, wait_until
+from cluster import Cluster, start_process, wait_until
 from rootcast import LATEST, BarrierAbortedError, Operation, Session
 
 KINDS = ["barrier", "fence", "allgather"]
@@ -228,3 +228,84 @@ def test_cancellation_loses_no_abort(cluster: Cluster, peer: Session, prefix: st
 
     peer.put(key, b"")
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("is_completed_by_handler", [True, False])
+@pytest.mark.parametrize("kind", KINDS)
+def test_handler_resumes_interrupted_call(
+    cluster: Cluster,
+    session: Session,
+    peer: Session,
+    prefix: str,
+    executor: Executor,
+    kind: str,
+    is_completed_by_handler: bool,
+) -> None:
+    """The handler first runs while the broker is paused, and so before any reply, and then during the arrival."""
+    name, counter = prefix + "round", prefix + "counter"
+    handler_results: list[Any] = []
+    peer_calls: list[Future[Any]] = []
+
+    def resume_round(*_: object) -> None:
+        pause.close()
+        if not is_completed_by_handler:
+            with pytest.raises((BarrierAbortedError, rootcast.RetryableError)):
+                session.allgather(name, 0, 2, b"0", timeout=0.3) if kind == "allgather" else session.barrier(
+                    name, 0, 2, timeout=0.3
+                )
+        peer_calls.append(executor.submit(join_round, peer, kind, name, 1))
+        if is_completed_by_handler:
+            handler_results.append(join_round(session, "barrier" if kind == "fence" else kind, name, 0))
+
+    previous_handler = signal.signal(signal.SIGALRM, resume_round)
+    try:
+        for round_count, is_paused in enumerate([True, False], 1):
+            session.count(prefix, LATEST)  # The call then has a connection.
+            with contextlib.ExitStack() as pause:
+                if is_paused:
+                    pause.enter_context(cluster.pause_broker(0))
+                signal.setitimer(signal.ITIMER_REAL, 0.3)
+                if kind == "fence":
+                    result = session.fence(name, 0, 2, [Operation.add(counter, 1)], timeout=RESUME_TIMEOUT)
+                    assert session.get(counter, rootcast.Freshness.exactly(result)).value == b"%d" % round_count
+                else:
+                    result = join_round(session, kind, name, 0)
+            assert result == peer_calls.pop().result()
+            assert not is_completed_by_handler or result == handler_results.pop()
+    finally:
+        signal.signal(signal.SIGALRM, previous_handler)
+    # The rank does not count in the next round.
+    with pytest.raises(BarrierAbortedError):
+        peer.allgather(name, 1, 2, b"", timeout=0.3) if kind == "allgather" else peer.barrier(name, 1, 2, timeout=0.3)
+    assert kind != "fence" or session.get(counter, LATEST).value == b"2"
+
+
+def test_multiprocessing_child_ends_only_lock_calls_of_daemon_threads(
+    cluster: Cluster, session: Session, prefix: str
+) -> None:
+    script = """
+import multiprocessing, os, sys, threading, rootcast
+def wait_as_daemon(session, lease):
+    try:
+        session.lock(sys.argv[1] + "held", lease)
+    finally:
+        os._exit(3)
+def lock_after_return(session, lease):
+    threading.main_thread().join()
+    session.lock(sys.argv[1] + "free", lease)
+def run_child():
+    session = rootcast.Client().new_session()
+    arguments = session, session.resume_lease(session.grant_lease(60).id)
+    threading.Thread(target=wait_as_daemon, args=arguments, daemon=True).start()
+    while session.count(sys.argv[1], rootcast.LATEST) < 2:
+        pass
+    threading.Thread(target=lock_after_return, args=arguments).start()
+child = multiprocessing.get_context("fork").Process(target=run_child)
+child.start()
+child.join()
+sys.exit(child.exitcode)
+"""
+    with session.grant_lease(60) as lease, session.lock(prefix + "held", lease):
+        with start_process(sys.executable, "-c", script, prefix, endpoint=cluster.endpoints[0]) as process:
+            assert process.wait(50) == 0
+        assert [session.count(prefix + name, LATEST) for name in ("held/", "free/")] == [1, 1]
