@@ -109,13 +109,23 @@ func (s *Session) ResumeLease(ctx context.Context, id LeaseID) (*Lease, error) {
 }
 
 // RevokeLease ends a lease and deletes its keys in one commit. Revoking a lease that has ended succeeds.
+// Each Lease of this client with that ID then reports ErrLeaseExpired. Another client learns it at its next renewal.
 func (s *Session) RevokeLease(ctx context.Context, id LeaseID) (Token, error) {
-	return s.commitOperations(ctx, Operation{Kind: kv.OperationRevokeLease, Lease: id})
+	token, err := s.commitOperations(ctx, Operation{Kind: kv.OperationRevokeLease, Lease: id})
+	if err == nil {
+		for _, lease := range s.client.renewals.findLeases(id) {
+			if lease.session.Token().Store == token.Store {
+				lease.end(kv.Errorf(kv.CodeLeaseExpired, "lease %d was revoked at version %d", id, token.Version))
+			}
+		}
+	}
+	return token, err
 }
 
 func (s *Session) startLease(id LeaseID, ttl time.Duration, sentAt bootclock.Time) *Lease {
 	lease := &Lease{session: s, id: id, ttl: ttl}
 	lease.lifetime, lease.end = context.WithCancelCause(s.client.lifetime)
+	s.client.renewals.indexLease(lease)
 	lease.scheduleRenewal(sentAt)
 	context.AfterFunc(lease.lifetime, func() { s.client.renewals.removeLease(lease) })
 	return lease

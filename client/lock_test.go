@@ -222,3 +222,22 @@ func TestLargeMovesRetryUntilTheyHaveTheirShare(t *testing.T) {
 		}
 	}
 }
+
+func TestRevocationByIDEndsLeaseAndItsWait(t *testing.T) {
+	ctx, first, _ := openTestSessions(t)
+	holderLease, lease := requireResult(first.GrantLease(ctx, time.Minute)), requireResult(first.GrantLease(ctx, time.Hour))
+	requireResult(first.Lock(ctx, "locks/revoked", holderLease))
+	result := make(chan error, 1)
+	go func() {
+		_, err := first.Lock(ctx, "locks/revoked", lease)
+		result <- err
+	}()
+	waitForKeyCount(ctx, first, "locks/revoked/", 2)
+	requireResult(first.RevokeLease(ctx, lease.ID()))
+	if !errors.Is(lease.Err(), client.ErrLeaseExpired) || holderLease.Err() != nil {
+		t.Fatalf("the leases have errors %v and %v, expected ErrLeaseExpired and nil", lease.Err(), holderLease.Err())
+	}
+	if err := <-result; !errors.Is(err, client.ErrLeaseExpired) {
+		t.Errorf("Lock returned %v, expected ErrLeaseExpired", err)
+	}
+}

@@ -34,6 +34,24 @@ type renewalGroup struct {
 type renewalSchedule struct {
 	mutex  sync.Mutex
 	groups map[renewalSlot]*renewalGroup
+	// leasesByID also has the leases whose renewal is in progress.
+	leasesByID map[LeaseID][]*Lease
+}
+
+// indexLease precedes the lease's first addLease. removeLease must follow.
+func (s *renewalSchedule) indexLease(lease *Lease) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.leasesByID == nil {
+		s.leasesByID = map[LeaseID][]*Lease{}
+	}
+	s.leasesByID[lease.id] = append(s.leasesByID[lease.id], lease)
+}
+
+func (s *renewalSchedule) findLeases(id LeaseID) []*Lease {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.leasesByID[id])
 }
 
 // addLease does nothing if lease has ended.
@@ -63,6 +81,11 @@ func (s *renewalSchedule) addLease(lease *Lease, dueTime bootclock.Time) {
 func (s *renewalSchedule) removeLease(lease *Lease) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if others := slices.DeleteFunc(s.leasesByID[lease.id], func(other *Lease) bool { return other == lease }); len(others) > 0 {
+		s.leasesByID[lease.id] = others
+	} else {
+		delete(s.leasesByID, lease.id)
+	}
 	if group := s.groups[lease.slot]; group != nil {
 		if delete(group.leases, lease); len(group.leases) == 0 {
 			group.timer.Stop()

@@ -11,7 +11,7 @@ struct renewal {
 
 struct rootcast_lease {
   rootcast_session *session;
-  uint64_t id;
+  uint64_t store, id;
   pid_t process; // the one that has thread
   pthread_t thread;
   pthread_cond_t stop_condition;
@@ -20,7 +20,11 @@ struct rootcast_lease {
   struct renewal renewal;
   rootcast_status status;
   char message[ROOTCAST_MESSAGE_BYTES];
+  LIST_ENTRY(rootcast_lease) process_link;
 };
+
+// The leases that are not freed. Guarded by state_mutex.
+static LIST_HEAD(lease_list, rootcast_lease) leases;
 
 rootcast_status bind_lease_store(rootcast_session *session, uint64_t lease_id) {
   const rootcast_client *client = session->client;
@@ -112,7 +116,8 @@ static void *run_renewals(void *argument) {
 
 static rootcast_status start_lease(rootcast_session *session, uint64_t id, struct renewal renewal, rootcast_lease **lease) {
   rootcast_lease *created = allocate_zeroed(sizeof *created);
-  *created = (rootcast_lease){.session = session, .id = id, .process = getpid(), .renewal = renewal};
+  *created = (rootcast_lease){
+      .session = session, .store = rootcast_get_token(session).store, .id = id, .process = getpid(), .renewal = renewal};
   pthread_condattr_t attributes;
   pthread_condattr_init(&attributes);
   pthread_condattr_setclock(&attributes, CLOCK_MONOTONIC);
@@ -123,6 +128,9 @@ static rootcast_status start_lease(rootcast_session *session, uint64_t id, struc
     free(created);
     return set_error(ROOTCAST_OVERLOADED, "start the thread that renews lease %" PRIu64 ": %s", id, strerror(cause));
   }
+  pthread_mutex_lock(&state_mutex);
+  LIST_INSERT_HEAD(&leases, created, process_link);
+  pthread_mutex_unlock(&state_mutex);
   *lease = created;
   return ROOTCAST_OK;
 }
@@ -163,11 +171,30 @@ rootcast_status rootcast_resume_lease(rootcast_session *session, uint64_t lease_
   return start_lease(session, lease_id, renewal, lease);
 }
 
+// The caller holds state_mutex.
+static void stop_lease(rootcast_lease *lease, rootcast_status status, const char *status_name, const char *cause) {
+  lease->is_stopped = true;
+  if (lease->status == ROOTCAST_OK) {
+    lease->status = status;
+    snprintf(lease->message, sizeof lease->message, "%s: lease %" PRIu64 " was %s", status_name, lease->id, cause);
+  }
+  pthread_cond_signal(&lease->stop_condition);
+}
+
 rootcast_status rootcast_revoke_lease(rootcast_session *session, uint64_t lease_id, const rootcast_options *options,
                                       rootcast_token *token) {
   struct call call;
   RETURN_IF_ERROR(start_call(&call, session, options));
-  return run_commit(&call, SINGLE_OPERATION(OPERATION_REVOKE_LEASE, .lease_id = lease_id), token, NULL);
+  RETURN_IF_ERROR(run_commit(&call, SINGLE_OPERATION(OPERATION_REVOKE_LEASE, .lease_id = lease_id), token, NULL));
+  uint64_t store = rootcast_get_token(session).store;
+  pid_t process = getpid();
+  pthread_mutex_lock(&state_mutex);
+  for (rootcast_lease *next = LIST_FIRST(&leases); next; next = LIST_NEXT(next, process_link)) {
+    if (next->id == lease_id && next->store == store && next->process == process)
+      stop_lease(next, ROOTCAST_LEASE_EXPIRED, "lease expired", "revoked");
+  }
+  pthread_mutex_unlock(&state_mutex);
+  return ROOTCAST_OK;
 }
 
 uint64_t rootcast_get_lease_id(const rootcast_lease *lease) {
@@ -190,17 +217,16 @@ rootcast_status rootcast_check_lease(rootcast_lease *lease) {
 void rootcast_close_lease(rootcast_lease *lease) {
   if (!lease || lease->process != getpid()) return;
   pthread_mutex_lock(&state_mutex);
-  lease->is_stopped = true;
-  if (lease->status == ROOTCAST_OK) {
-    lease->status = ROOTCAST_CLOSED;
-    snprintf(lease->message, sizeof lease->message, "closed: lease %" PRIu64 " was closed", lease->id);
-  }
-  pthread_cond_signal(&lease->stop_condition);
+  stop_lease(lease, ROOTCAST_CLOSED, "closed", "closed");
   pthread_mutex_unlock(&state_mutex);
 }
 
 void rootcast_free_lease(rootcast_lease *lease) {
-  if (lease && lease->process == getpid()) {
+  if (!lease) return;
+  pthread_mutex_lock(&state_mutex);
+  LIST_REMOVE(lease, process_link);
+  pthread_mutex_unlock(&state_mutex);
+  if (lease->process == getpid()) {
     rootcast_close_lease(lease);
     pthread_join(lease->thread, NULL);
     pthread_cond_destroy(&lease->stop_condition);

@@ -74,6 +74,18 @@ def test_closed_lease_ends_its_wait(session: Session, prefix: str, key: str, exe
         wait_until(lambda: session.count(prefix, LATEST) == 1)
 
 
+def test_revocation_by_id_ends_lease_and_its_wait(session: Session, prefix: str, executor: Executor) -> None:
+    with session.grant_lease(3600) as holder_lease, session.lock(prefix, holder_lease):
+        lease = session.grant_lease(3600)
+        wait = executor.submit(session.lock, prefix, lease, timeout=20)
+        wait_until(lambda: session.count(prefix, LATEST) == 2)
+        session.revoke_lease(lease.id)
+        with pytest.raises(rootcast.LeaseExpiredError):
+            lease.check()
+        assert isinstance(wait.exception(), rootcast.LeaseExpiredError)
+        holder_lease.check()
+
+
 def test_exit_removes_contender_of_daemon_thread(cluster: Cluster, session: Session, prefix: str) -> None:
     script = """
 import sys, threading, rootcast
