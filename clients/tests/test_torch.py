@@ -46,6 +46,24 @@ def connect_store(request: pytest.FixtureRequest, cluster: Cluster, prefix: str)
     return lambda index: dist.PrefixStore("group", Store(prefix, cluster.endpoints[index]))
 
 
+def test_add_reads_leading_integer(connect_store: StoreFactory) -> None:
+    store = connect_store(0)
+    for value in (" 12", "12\n", "\t+012 ", "12.5"):
+        store.set("counter", value)
+        assert (store.add("counter", 1), store.get("counter")) == (13, b"13")
+
+
+def test_invalid_writes_raise_store_error(cluster: Cluster, prefix: str) -> None:
+    store = Store(prefix, cluster.endpoints[0])
+    with pytest.raises(dist.DistStoreError, match="1 keys and 2 values"):
+        store.multi_set(["a"], ["1", "2"])
+    for value in ("", "text", str(2**63 - 1)):
+        store.set("counter", value)
+        with pytest.raises(dist.DistStoreError):
+            store.add("counter", 1)
+        assert store.get("counter") == value.encode()
+
+
 def test_set_add_and_delete(connect_store: StoreFactory) -> None:
     writer, reader = connect_store(0), connect_store(2)
     gc.collect()

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import math
 import os
+import re
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -25,7 +26,7 @@ from ._torch_queue import (
     is_queue_key,
     parse_length,
 )
-from ._types import LATEST, Condition, Freshness, Key, Operation
+from ._types import INT64_RANGE, LATEST, Condition, Freshness, Key, Operation
 
 PREFIX_VARIABLE = "ROOTCAST_TORCH_PREFIX"
 # Under this prefix, a torchrun agent keeps its workers' prefix in the key of its run ID.
@@ -36,6 +37,8 @@ _MAX_KEY_BYTES = 1024
 _POLL_SECONDS = 1.0
 # How long the ranks that a barrier released wait for each other to confirm a group's prefix.
 _CONFIRMATION_SECONDS = 10.0
+# What std::stoll reads of a value in TCPStore.add.
+_LEADING_INTEGER = re.compile(rb"\s*([+-]?)0*(\d{1,19})(?!\d)")
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -260,7 +263,9 @@ class Store(dist.Store):
     def multi_set(self, keys: Iterable[Key], values: Iterable[str | bytes]) -> None:
         keys, values = list(keys), list(values)
         if len(keys) != len(values):
-            raise ValueError(f"multi_set has {len(keys)} keys and {len(values)} values: expected equal counts")
+            raise InvalidArgumentError(
+                f"multi_set has {len(keys)} keys and {len(values)} values: expected equal counts"
+            )
         pairs = zip(keys, values, strict=True)
         if operations := [Operation.put(self._encode_key(key), _encode_value(value)) for key, value in pairs]:
             self._session.commit(operations, timeout=self._get_request_seconds())
@@ -309,7 +314,21 @@ class Store(dist.Store):
 
     @_translate_errors
     def add(self, key: Key, value: int) -> int:
-        return self._session.add(self._encode_key(key), value, timeout=self._get_request_seconds())
+        full_key, seconds = self._encode_key(key), self._get_seconds()
+        deadline = time.monotonic() + seconds
+        while True:
+            try:
+                return self._session.add(full_key, value, timeout=self._get_request_seconds())
+            except InvalidArgumentError:
+                # The store adds only to a value that is an integer and nothing else.
+                [current] = self._read_full_keys([full_key], seconds)
+                match = _LEADING_INTEGER.match(b"0" if current is None else current)
+                if not match or (total := int(match[1] + match[2]) + value) not in INT64_RANGE:
+                    raise
+            condition = Condition.absent(full_key) if current is None else Condition.value_equals(full_key, current)
+            if self._commit_if(condition, Operation.put(full_key, b"%d" % total)):
+                return total
+            _raise_if_expired(deadline, seconds)
 
     @_translate_errors
     def append(self, key: Key, value: str | bytes) -> None:
