@@ -74,13 +74,16 @@ def test_polled_watch_completes_batch(session: Session, prefix: str, key_count: 
         expected |= values
     session.get_values([prefix + "absent"])  # the broker then has every commit
     for watch in change_watch, session.watch_prefix(prefix):
-        batch, deadline = None, time.monotonic() + 60
-        while batch is None and time.monotonic() < deadline:
+        entries: list[rootcast.Entry] = []
+        snapshot, deadline = None, time.monotonic() + 60
+        while (snapshot is None or snapshot < token) and time.monotonic() < deadline:
             with contextlib.suppress(rootcast.RetryableError):
                 batch = watch.read_batch(0.1)
-        assert batch is not None
-        assert batch.snapshot >= token
-        is_equal = [entry[:2] for entry in batch.entries] == list(expected.items())
+                # Only the state must be as new as the session. Changes come from a member, which may lag.
+                assert batch.snapshot >= token or watch is change_watch
+                entries, snapshot = entries + batch.entries, batch.snapshot
+                assert len(entries) % key_count == 0
+        is_equal = [entry[:2] for entry in entries] == list(expected.items())
         assert is_equal
     session.delete_prefix(prefix)
 
