@@ -45,7 +45,7 @@ It also signaled each level as it found it, for the least delay. A model testing
 
 - A worker that a surviving process starts between its mark and its signal counts as a step, and gets only SIGKILL. That is one system call apart, or below a responding ancestor as many as the job has responders.
 - A process that takes the signal with `signalfd`, is not the launcher's own child, and exits before the next walk, counts as having died of it. A step that it left in the background then gets SIGTERM.
-- A process with real values of both limits, or whose limits may not be changed, has its children listed before its signal instead, and [new orphans count as its steps](bugs/unmarked-rank-step-gets-sigterm.md).
+- A process whose limits may not be changed, or [cannot hold a mark](bugs/unmarked-responder-hides-new-workers.md), has its children listed before its signal instead, and [new orphans count as its steps](bugs/unmarked-rank-step-gets-sigterm.md).
 - Signals are not simultaneous. A consumer that is older than its producer, as through a named pipe, can see the end of its input first.
 - If `hidepid` hides a parent, its children are found by a scan of the visible processes, or once they are orphans.
 - `scancel --signal=USR1` reaches a rank twice. The launcher cannot tell whether the sender has signaled the ranks too: Slurm does with `proctrack/cgroup` or `linuxproc`, but they are outside the group that `proctrack/pgid` signals. Not forwarding would lose the signal there.

@@ -56,7 +56,7 @@ func checkUnmarkedRankKeepsStep(f *fixture) {
 		unless (fork) { sigprocmask(SIG_BLOCK, POSIX::SigSet->new(SIGTERM)); print "started\n"; sleep 3; exit }
 		$SIG{TERM} = sub { $SIG{TERM} = "DEFAULT"; sigprocmask(SIG_SETMASK, POSIX::SigSet->new); fork or exec "sh", "-c", "sleep 1 && echo saved"; exit };
 		print "ready\n"; sleep 600`
-	job := f.startProgram(1, "rootcast", "exec", "-n", "1", "--pmix-helper=", "prlimit", "--rttime=1000000", "--rss=1000000000", "perl", "-e", script)
+	job := f.startProgram(1, "rootcast", "exec", "-n", "1", "--pmix-helper=", "prlimit", "--rttime=1000000", "--rss=4096", "perl", "-e", script)
 	job.waitForOutput("started")
 	job.waitForOutput("ready")
 	requireNoError(f.T, job.command.Process.Signal(syscall.SIGTERM))

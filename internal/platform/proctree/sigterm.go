@@ -189,12 +189,19 @@ func (s *sigtermSender) updateRecipient(pid int, recipient *recipient) {
 // real-time tasks, and the value is over 35 years of CPU time. Linux does not enforce RLIMIT_RSS.
 const originMarkBase uint64 = 1 << 50
 
-// originMarkResources are the limits that can hold a mark. A process uses the first for which it has no real value.
+// originMarkResources are the limits that can hold a mark. A process uses the first for which it has no real value, or else the last.
 var originMarkResources = []int{unix.RLIMIT_RTTIME, unix.RLIMIT_RSS}
 
+// A process with real values of both limits has its mark in the low bits of RLIMIT_RSS: its ID, and then a set bit.
+// ulimit and Slurm set multiples of 1 KiB, which differ from a mark. It lowers the value by less than twice lowMarkModulus.
+const lowMarkModulus = 2 * pidLimit
+
+// pidLimit is the kernel's upper bound on pid_max.
+const pidLimit = 1 << 22
+
 func setOriginMark(pid int) error {
+	var limit unix.Rlimit
 	for _, resource := range originMarkResources {
-		var limit unix.Rlimit
 		if err := unix.Prlimit(pid, resource, nil, &limit); err != nil {
 			return err
 		}
@@ -203,17 +210,23 @@ func setOriginMark(pid int) error {
 			return unix.Prlimit(pid, resource, &limit, nil)
 		}
 	}
-	return os.ErrExist // The process has real limits.
+	if limit.Cur < 2*lowMarkModulus {
+		return os.ErrExist // The process has real limits, and they cannot hold a mark.
+	}
+	limit.Cur = limit.Cur - limit.Cur%lowMarkModulus - lowMarkModulus + 2*uint64(pid) + 1
+	return unix.Prlimit(pid, unix.RLIMIT_RSS, &limit, nil)
 }
 
 // readOriginMark returns the ID of the process whose mark pid has, or 0.
 func readOriginMark(pid int) (originPID int) {
-	// pidLimit is the kernel's upper bound on pid_max.
-	const pidLimit = 1 << 22
+	var value uint64
 	for _, resource := range originMarkResources {
-		if offset := readLimit(pid, resource) - originMarkBase; offset <= pidLimit {
-			return int(offset)
+		if value = readLimit(pid, resource); value-originMarkBase <= pidLimit {
+			return int(value - originMarkBase)
 		}
+	}
+	if value < originMarkBase && value%2 == 1 {
+		return int(value % lowMarkModulus / 2)
 	}
 	return 0
 }
