@@ -32,7 +32,8 @@ func newExportCommand() *cobra.Command {
 		Long: `Print the keys that start with PREFIX, in byte order and from one snapshot, for
 "rootcast import". The prefix "" exports the whole store. Each line is
 {"key": ..., "value": ...}, with key_base64 or value_base64 for bytes that are
-not UTF-8. Versions, leases, TTLs and the keys of locks are not exported.
+not UTF-8. Versions, leases, TTLs, the keys of locks and those of the form
+NAME/.rootcast-allgather/ID are not exported.
 
 --timeout limits each wait for the store, not the whole export.`,
 		Example: `  rootcast export job/42/ > job42.jsonl
