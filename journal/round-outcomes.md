@@ -19,7 +19,7 @@ This deleted both Python tables, and the C rules for calls that share a ticket.
 
 C acknowledges by returning. Python must acknowledge without a later point at which CPython runs a signal handler, and those follow every call of a C function.
 So `RoundCall.result` is a property whose getter is C, and each public method reads it in its return statement.
-On 3.10 one point remains, in the caller's frame after the return. No library can close it. From 3.11 a call of a Python function has none.
+On 3.10 one point remains, in the caller's frame after the return. No library can close it. From 3.11 only [some forms of call](bugs/unpacked-arguments-lose-round.md) have it.
 
 Go needed no change: a call returns its outcome or leaves the round in the session, and nothing can interrupt it in between.
 
