@@ -111,12 +111,21 @@ func (s *pmixServer) receiveVariables() error {
 		if err != nil || header.Kind == messageReady {
 			return err
 		}
+		if header.Kind == messageLog {
+			s.printLog(header, payload)
+			continue
+		}
 		rank := s.findLocalRank(int(header.Rank))
 		if header.Kind != messageVariable || rank == nil {
 			return describeUnexpectedMessage(header)
 		}
 		rank.variables = append(rank.variables, string(payload))
 	}
+}
+
+func (s *pmixServer) printLog(request messageHeader, text []byte) {
+	_, _ = s.Stderr.Write(text)
+	go s.sendReply(request, nil, nil)
 }
 
 func describeUnexpectedMessage(header messageHeader) error {
@@ -145,8 +154,7 @@ func (s *pmixServer) handleNextMessage() error {
 			s.sendReply(header, data, err)
 		}()
 	case header.Kind == messageLog:
-		_, _ = s.Stderr.Write(payload)
-		go s.sendReply(header, nil, nil)
+		s.printLog(header, payload)
 	case header.Kind == messageLostClient:
 		s.hasLostClient = true
 		s.checkReconnection()
