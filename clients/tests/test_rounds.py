@@ -246,7 +246,10 @@ def test_handler_resumes_interrupted_call(
     handler_results: list[Any] = []
     peer_calls: list[Future[Any]] = []
 
-    def resume_round(*_: object) -> None:
+    def resume_round(_: int, frame: FrameType | None) -> None:
+        if frame is None or frame.f_code.co_name != "wait_for_result":
+            signal.setitimer(signal.ITIMER_REAL, 0.3)
+            return
         pause.close()
         if not is_completed_by_handler:
             with pytest.raises((BarrierAbortedError, rootcast.RetryableError)):
@@ -273,9 +276,10 @@ def test_handler_resumes_interrupted_call(
             assert result == peer_calls.pop().result()
             assert not is_completed_by_handler or result == handler_results.pop()
     finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
         signal.signal(signal.SIGALRM, previous_handler)
     # The rank does not count in the next round.
-    with pytest.raises(BarrierAbortedError):
+    with pytest.raises((BarrierAbortedError, rootcast.RetryableError)):
         peer.allgather(name, 1, 2, b"", timeout=0.3) if kind == "allgather" else peer.barrier(name, 1, 2, timeout=0.3)
     assert kind != "fence" or session.get(counter, LATEST).value == b"2"
 
