@@ -240,31 +240,57 @@ func TestPowerLossWithOneCorruptDiskRecoversAndRetainsFiles(t *testing.T) {
 	}
 }
 
-func TestCorruptMemberRetainsFilesOnlyIfMajorityHasRebootedSince(t *testing.T) {
-	for _, isRolledBack := range []bool{false, true} {
-		s := newLossSetup(t, 1)
-		learner := s.members[3]
-		s.commitWithoutStaleVoter()
-		s.world.Run(time.Second)
-		learner.kill(false)
-		learner.corruptFiles("checkpoint")
-		for _, m := range []*testMember{s.leader, s.follower} {
-			if m.kill(false); isRolledBack {
-				m.witness, m.disk = vfs.NewMem(), s.oldDisks[m]
+func TestCorruptMemberHaltsOnlyMajorityThatLacksItsCommit(t *testing.T) {
+	for name, test := range map[string]struct {
+		isRebooted, isRolledBack bool
+		laterCount               int
+		isHalted                 bool
+	}{
+		"restart":           {},
+		"power loss":        {isRebooted: true, laterCount: 20},
+		"shorter history":   {isRebooted: true, isRolledBack: true, isHalted: true},
+		"longer history":    {isRebooted: true, isRolledBack: true, laterCount: 20, isHalted: true},
+		"compacted history": {isRebooted: true, isRolledBack: true, laterCount: 400}, // The voters' files are as after a power loss.
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLossSetup(t, 1)
+			learner := s.members[3]
+			s.commitWithoutStaleVoter()
+			s.leader.putMany("lost", 10)
+			s.world.Run(time.Second)
+			learner.kill(false)
+			learner.corruptFiles("checkpoint")
+			for _, m := range []*testMember{s.leader, s.follower} {
+				if m.kill(false); test.isRebooted {
+					m.witness = vfs.NewMem()
+				}
+				if test.isRolledBack {
+					m.disk = s.oldDisks[m]
+				}
 			}
-		}
-		for _, m := range s.members[:3] {
-			m.mayDiverge = isRolledBack
-			m.start()
-		}
-		s.waitForLeader()
-		s.world.Run(2 * time.Second)
-		learner.mayDiverge = isRolledBack
-		learner.start()
-		s.waitUntil("the learner serves", func() bool { return learner.health.IsServing })
-		if _, err := learner.disk.Stat("/data/quarantine-1"); (err == nil) != isRolledBack {
-			t.Errorf("the stat of the quarantine returned %v, expected that it exists: %t", err, isRolledBack)
-		}
+			if test.laterCount > 100 {
+				s.checkpointLogBytes = 1 << 10
+			}
+			for _, m := range s.members[:3] {
+				m.mayDiverge = test.isRolledBack
+				m.start()
+			}
+			s.waitForLeader().putMany("later", test.laterCount)
+			s.world.Run(2 * time.Second)
+			learner.mayDiverge = test.isRolledBack
+			learner.start()
+			if test.isHalted {
+				for _, m := range s.members {
+					s.waitUntil(m.name+" halts", m.replica.supervisor.HasLostCommit)
+				}
+				s.requireRefusalUntilForced(s.members[:3]...)
+			} else {
+				s.waitUntil("the learner serves", func() bool { return learner.health.IsServing })
+			}
+			if _, err := learner.disk.Stat("/data/quarantine-1"); (err == nil) != test.isRebooted {
+				t.Errorf("the stat of the quarantine returned %v, expected that it exists: %t", err, test.isRebooted)
+			}
+		})
 	}
 }
 
@@ -385,7 +411,7 @@ func TestOutdatedMembershipHaltsOnlyEarlierVersions(t *testing.T) {
 
 // A voter's disk and witness are restored together, so that it and a stale voter elect a leader without the last commits.
 func TestMemberWithLostCommitHaltsOtherHistory(t *testing.T) {
-	for name, laterCount := range map[string]int{"shorter history": 0, "longer history": 20, "history in a checkpoint": 400} {
+	for name, laterCount := range map[string]int{"shorter history": 0, "longer history": 20, "history in a checkpoint": 400, "checkpoint that does not fit": 401} {
 		t.Run(name, func(t *testing.T) {
 			s := newLossSetup(t, 0)
 			holder, restored := s.leader, s.follower
@@ -410,13 +436,16 @@ func TestMemberWithLostCommitHaltsOtherHistory(t *testing.T) {
 			restored.start()
 			s.waitForLeader().putMany("later", laterCount)
 
+			if strings.HasSuffix(name, "does not fit") {
+				holder.memory = fullMemory{}
+			}
 			holder.start()
 			s.waitUntil("no member serves", func() bool {
 				return !slices.ContainsFunc(s.members, func(m *testMember) bool { return !m.replica.supervisor.HasLostCommit() })
 			})
 			s.requireNoServiceFor(10*time.Second, holder)
 			for _, m := range s.members {
-				if !isCompacted && m.requestForce(event.RoleAdmin) == nil {
+				if m.requestForce(event.RoleAdmin) == nil {
 					t.Fatalf("%s accepted a forced recovery beside a running member with other commits", m.name)
 				}
 			}

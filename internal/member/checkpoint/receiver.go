@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -52,6 +53,7 @@ type Reception struct {
 	info     storage.CheckpointInfo
 	writer   *storage.CheckpointWriter
 	importer *statemachine.Importer // nil once it has run out of memory
+	history  statemachine.CheckpointHistory
 	imported apply.Replicated
 	err      error
 }
@@ -139,7 +141,7 @@ func (r *Reception) writeChunk(store *storage.Store, memory base.Memory, chunk c
 		r.writer.BatchSyncs(receivedSyncBytes)
 	}
 	for _, record := range chunk.records {
-		if err = r.writer.Add(record); err == nil && r.importer != nil {
+		if err = cmp.Or(r.history.AddRecord(record), r.writer.Add(record)); err == nil && r.importer != nil {
 			err = r.importer.Add(record)
 		}
 		if err != nil {
@@ -184,6 +186,9 @@ func (r *Receiver) IsCatchingUp(leader *peernet.Peer) bool {
 
 // IsWriting reports whether a chunk waits for the disk.
 func (r *Receiver) IsWriting() bool { return r.queuedCount > 0 }
+
+// GetOfferedHistory describes the checkpoint that Offer is called with.
+func (r *Receiver) GetOfferedHistory() statemachine.CheckpointHistory { return r.Current.history }
 
 // GetCheckpoint returns the checkpoint that Offer has accepted.
 func (r *Receiver) GetCheckpoint() *storage.CheckpointWriter { return r.Current.writer }

@@ -1,7 +1,6 @@
 package raftnode
 
 import (
-	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,8 +25,8 @@ func (n *Node) detectLostCommit(message *raftpb.Message) bool {
 
 // detectOtherHistory is detectLostCommit for the state of a received checkpoint, whose timelines reach back further than the leader's log.
 func (n *Node) detectOtherHistory(message *raftpb.Message) bool {
-	offered, own := n.Receiver.GetOfferedState(), &n.applied.Snapshot
-	if offered == nil || offered.Index < own.Index {
+	offered, own := n.Receiver.GetOfferedHistory(), &n.applied.Snapshot
+	if offered.Index < own.Index {
 		return false
 	}
 	seen := wire.Evidence{Head: kv.Token{Version: own.Version}, TimelineID: own.Timelines.FindID(own.Version)}
@@ -46,14 +45,14 @@ func findConflict(message *raftpb.Message, applied rejoin.Position, ownTerm uint
 	if message.GetType() == raftpb.MsgSnap {
 		metadata := message.GetSnapshot().GetMetadata()
 		checkpoint := rejoin.Position{Term: metadata.GetTerm(), Index: metadata.GetIndex()}
-		return checkpoint, arePositionsConflicting(checkpoint, applied)
+		return checkpoint, checkpoint.ConflictsWith(applied)
 	}
 	if message.GetType() != raftpb.MsgApp {
 		return rejoin.Position{}, false
 	}
 	entry := rejoin.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
 	for entries := message.GetEntries(); message.GetTerm() >= ownTerm || entry.Index <= message.GetCommit(); entries = entries[1:] {
-		if arePositionsConflicting(entry, applied) {
+		if entry.ConflictsWith(applied) {
 			return entry, true
 		} else if len(entries) == 0 || entry.Index >= applied.Index {
 			break
@@ -61,9 +60,4 @@ func findConflict(message *raftpb.Message, applied rejoin.Position, ownTerm uint
 		entry = rejoin.Position{Term: entries[0].GetTerm(), Index: entries[0].GetIndex()}
 	}
 	return rejoin.Position{}, false
-}
-
-// arePositionsConflicting relies on the terms of one log never falling.
-func arePositionsConflicting(a, b rejoin.Position) bool {
-	return a.Term != b.Term && cmp.Compare(a.Term, b.Term) != cmp.Compare(a.Index, b.Index)
 }

@@ -10,6 +10,7 @@ import (
 	"holloway.example/rootcast/internal/member/recovery/rejoin"
 	"holloway.example/rootcast/internal/model/admin"
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // minLeaderlessTicks is how long a member must have had no leader before it accepts a
@@ -62,7 +63,7 @@ func (s *Supervisor) checkForce(status kv.Status, selection rejoin.Selection) er
 		}
 		if err := selection.CheckLogs(s.disk.Durable.DescribeLog(), admin.DescribeLog(member), s.known.FindName(member.Name).RaftID); err != nil {
 			return err
-		} else if s.lacksCommit(member.LogEnd) {
+		} else if s.lacksCommit(member.LogEnd) || s.lacksVersion(member) {
 			return &LearnerAheadError{Name: member.Name, HasConflict: true}
 		}
 	}
@@ -76,6 +77,18 @@ func (s *Supervisor) lacksCommit(other kv.LogEnd) bool {
 	}
 	term, err := s.disk.Store.Term(other.CommitIndex)
 	return errors.Is(err, raft.ErrUnavailable) || err == nil && term != other.CommitTerm
+}
+
+// lacksVersion is lacksCommit for a compacted index, and for histories whose terms are equal.
+func (s *Supervisor) lacksVersion(other kv.MemberStatus) bool {
+	own := &s.applied.Snapshot
+	if other.LogEnd.StoreID != s.disk.Durable.Store.String() {
+		return false
+	} else if other.Version > own.Version {
+		return other.LogEnd.AppliedIndex != 0 && other.LogEnd.AppliedIndex <= own.Index
+	}
+	seen := wire.Evidence{Head: kv.Token{Version: other.Version}, TimelineID: other.LogEnd.TimelineID}
+	return own.Timelines.FindReassignedVersion(own.Version, &seen) != 0
 }
 
 func (s *Supervisor) holdsEntry(position rejoin.Position) bool {

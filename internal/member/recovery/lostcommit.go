@@ -67,6 +67,22 @@ func (s *Supervisor) observePeerHalt(peer string, message *rejoin.Message) {
 	}
 }
 
+// compareCommitted halts the store if the committed part of the log conflicts with the committed entry in a peer's poll.
+// That peer may have only a rejoin.Remnant, and so no log to compare with a leader's.
+func (s *Supervisor) compareCommitted(peer string, message *rejoin.Message) {
+	committed, own := message.Disk.Committed, s.disk.Durable.Commit
+	if message.Kind != rejoin.KindPoll || message.Store != s.disk.Durable.Store || committed.Term == 0 || own.Term == 0 || s.disk.Durable.IsProvisional() {
+		return
+	}
+	if term, err := s.disk.Store.Term(committed.Index); err == nil && committed.Index < own.Index {
+		own = rejoin.Position{Term: term, Index: committed.Index}
+	}
+	if own.ConflictsWith(committed) {
+		s.ReportLostCommit(message.Store, fmt.Sprintf("member %q knows log index %d of term %d as committed, and this member has committed index %d of term %d",
+			peer, committed.Index, committed.Term, own.Index, own.Term))
+	}
+}
+
 func (s *Supervisor) logHalt() {
 	evidence := "the data directory records it"
 	if s.halt.store == s.disk.Durable.Store {

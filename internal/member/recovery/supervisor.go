@@ -242,6 +242,7 @@ func (s *Supervisor) reserveKnownEpoch() {
 func (s *Supervisor) handleRecovery(inbound *peernet.Inbound, message *rejoin.Message) {
 	if s.IsReady() && s.bootstrap.admitsMessage(message) {
 		s.observePeerHalt(inbound.Peer.Name, message)
+		s.compareCommitted(inbound.Peer.Name, message)
 		s.performOutput(s.machine.Receive(s.disk.Durable, inbound.Peer.RaftID, *message), nil)
 	}
 }

@@ -90,6 +90,7 @@ func (c *Collector) describeMember() kv.MemberStatus {
 			StoreID: c.disk.Durable.Store.String(), Generation: c.disk.Durable.Generation, Term: last.Term, Index: last.Index,
 			OriginStoreID: origin.Store.String(), OriginGeneration: origin.Generation, ParentGeneration: c.disk.Durable.Origin.Generation,
 			CommitTerm: c.disk.Durable.Commit.Term, CommitIndex: c.disk.Durable.Commit.Index,
+			AppliedIndex: c.applied.Snapshot.Index, TimelineID: c.applied.Snapshot.Timelines.FindID(status.Version),
 		}
 	}
 	if c.Config.GetExpiry != nil {

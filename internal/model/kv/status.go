@@ -115,4 +115,7 @@ type LogEnd struct {
 	// CommitTerm and CommitIndex identify the last entry that the member knows to be committed. Release 0.9.0 omits them.
 	CommitTerm  uint64 `json:"commit_term,omitempty"`
 	CommitIndex uint64 `json:"commit_index,omitempty"`
+	// AppliedIndex is the log index of MemberStatus.Version, and TimelineID identifies the leader that assigned it. Release 0.9.0 omits them.
+	AppliedIndex uint64 `json:"applied_index,omitempty"`
+	TimelineID   uint64 `json:"timeline_id,omitempty,string"`
 }

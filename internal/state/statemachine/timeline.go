@@ -39,3 +39,23 @@ func (s *Snapshot) appendTimelineDigest(encoded []byte) []byte {
 	newest := s.Timelines.List[len(s.Timelines.List)-1]
 	return binary.AppendUvarint(binary.AppendUvarint(append(encoded, byte(len(s.Timelines.List))), newest.ID), newest.PreviousVersion)
 }
+
+// CheckpointHistory identifies the history of a checkpoint, without the memory of an Importer.
+type CheckpointHistory struct {
+	Index, Version uint64
+	Timelines      *wire.Timelines
+}
+
+// AddRecord takes each record of State.Export. It does not retain record.
+func (h *CheckpointHistory) AddRecord(record []byte) error {
+	if len(record) == 0 || record[0] != replicated.RecordHeader && record[0] != replicated.RecordTimelines {
+		return nil
+	} else if record[0] == replicated.RecordTimelines {
+		h.Timelines = new(wire.Timelines)
+		return new(wire.Codec).Parse(record[1:], h.Timelines)
+	}
+	importer := NewImporter()
+	err := importer.Add(record)
+	h.Index, h.Version = importer.header.summary.index, importer.header.summary.version
+	return err
+}

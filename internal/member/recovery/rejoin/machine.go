@@ -251,7 +251,7 @@ func (m *Machine) saveState(output *Output) { output.Save = new(m.state) }
 
 func (m *Machine) buildPoll() Message {
 	poll := Message{Kind: KindPoll, SenderNonce: m.config.Nonce, Store: m.state.Store}
-	poll.Disk.HaltVersion = m.state.HaltVersion
+	poll.Disk.HaltVersion, poll.Disk.Committed = m.state.HaltVersion, m.state.Committed
 	switch m.phase {
 	case phaseWriteBack:
 		poll.ReserveEpoch = m.epoch - 1

@@ -25,6 +25,11 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
+// ConflictsWith reports whether no log can hold both positions. The terms of one log never fall.
+func (p Position) ConflictsWith(other Position) bool {
+	return p.Term != other.Term && cmp.Compare(p.Term, other.Term) != cmp.Compare(p.Index, other.Index)
+}
+
 // codeAsString codes p as a string of fixed length.
 func (p *Position) codeAsString(c *wire.Codec) {
 	var encoded [16]byte
@@ -142,7 +147,7 @@ type Message struct {
 	// ReserveEpoch and FenceEpoch are a poll's minimums for State.Epoch and for the epoch of the term.
 	ReserveEpoch, FenceEpoch uint64
 	// Disk is the sender's: the current one in an answer, and the first of the new store in KindForce.
-	// A poll has only its HaltVersion.
+	// A poll has only its HaltVersion and Committed.
 	Disk Disk
 	// IsRecovered means that the sender of an answer cannot have a rolled-back disk.
 	IsRecovered bool
