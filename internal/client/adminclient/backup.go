@@ -54,6 +54,9 @@ func (c *Client) OpenBackup(ctx context.Context) (*BackupSource, error) {
 			return nil, kv.Errorf(kv.CodeUnavailable, "no member can send a backup, which needs a leader and a majority of the voters:%s", strings.Join(failures, ""))
 		}
 		poll.Sleep(ctx, retryInterval)
+		if !request.AllowLeader && c.expectsSeveralVoters() {
+			c.learnRoster(ctx) // Its stamp lets the next request exclude a bootstrapped sole voter.
+		}
 	}
 }
 

@@ -34,6 +34,8 @@ type Client struct {
 	replyTimeout time.Duration
 	// boundStore, unless zero, is the only store that may execute a request.
 	boundStore kv.StoreID
+	// removedNames is the argument of ForceRecover.
+	removedNames []string
 	// memberIndex is the member that callLeader asks first. It follows redirects, and advances past each one that fails.
 	memberIndex *atomic.Int32
 	roster      *rosterCache
@@ -183,11 +185,41 @@ func (c *Client) callMember(ctx context.Context, target config.Member, request a
 		stream.stallTimeout, stream.disconnectCode = changeReplyTimeout, kv.CodeUnavailable
 	}
 	stream.sendFrame(encodeFrame(nil, frame))
-	if err = stream.receiveAll(receive); err == nil {
+	if isPolicyRead(request) && !frame.Condition.NeedsSeveralVoters && c.expectsSeveralVoters() {
+		return c.receiveUnconditionalReply(ctx, stream, receive)
+	} else if err = stream.receiveAll(receive); err == nil {
 		c.followStamp(ctx, target, stream.receiveStamp())
 		c.roster.save()
 	}
 	return err
+}
+
+// receiveUnconditionalReply withholds the reply to a request that could not carry NeedsSeveralVoters, until the stamp has met that condition.
+func (c *Client) receiveUnconditionalReply(ctx context.Context, stream *callStream, receive dataReceiver) error {
+	var reply []byte
+	if err := stream.receiveAll(func(data []byte) error { reply = append(reply, data...); return nil }); err != nil {
+		return err
+	}
+	stamp := stream.receiveStamp()
+	if stamp.IsSoleBootstrap {
+		c.roster.recordStamp(&stamp)
+		return admin.NewSoleBootstrapError(stamp.Store)
+	}
+	c.followStamp(ctx, stream.target, stamp)
+	c.roster.save()
+	if reply == nil {
+		return nil
+	}
+	return receive(reply)
+}
+
+// isPolicyRead includes the request that precedes each change of the policy.
+func isPolicyRead(request admin.Request) bool {
+	switch request.(type) {
+	case timedPreparation, admin.ReadPolicyRequest:
+		return true
+	}
+	return false
 }
 
 func isReadOnly(request admin.Request) bool {

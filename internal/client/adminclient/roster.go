@@ -68,8 +68,23 @@ func (c *Client) buildCondition(request admin.Request) admin.StoreCondition {
 	condition := admin.StoreCondition{Store: c.boundStore, MinGeneration: c.roster.current.Load().GetMinGeneration()}
 	if stamp := c.roster.lastStamp.Load(); stamp != nil && stamp.AcceptsCondition {
 		condition.MinGeneration = max(condition.MinGeneration, stamp.MinGeneration)
+		switch request.(type) {
+		case timedPreparation, admin.ChangePolicyRequest, admin.ReadPolicyRequest, admin.BackupRequest: // A sole voter must accept those that add the others.
+			condition.NeedsSeveralVoters = c.expectsSeveralVoters()
+		}
 	}
 	return condition
+}
+
+// expectsSeveralVoters reports whether the cluster file, or the roster of a store that has grown, lists more than one voter.
+func (c *Client) expectsSeveralVoters() bool {
+	learnerCount := 0
+	for _, member := range c.cluster.Members {
+		if member.IsLearner {
+			learnerCount++
+		}
+	}
+	return max(len(c.cluster.Members), len(c.listMembers(false))) > learnerCount+1
 }
 
 // recordStamp reports false for the stamp of a replaced store.

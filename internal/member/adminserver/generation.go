@@ -41,6 +41,8 @@ func (s *Server) checkStore(expected admin.StoreCondition) error {
 	case durable.Generation < expected.MinGeneration:
 		return kv.Errorf(kv.CodeUnavailable, "it has store %s of generation %d, which was replaced by one of generation %d; if that is the store in use, "+
 			"delete the file NAME.roster.json beside the credentials, and use the members' cluster file", durable.Store, durable.Generation, expected.MinGeneration)
+	case expected.NeedsSeveralVoters && s.Supervisor.IsSoleBootstrap():
+		return admin.NewSoleBootstrapError(durable.Store)
 	}
 	return nil
 }

@@ -47,6 +47,7 @@ func (s *Server) encodeRosterStamp() []byte {
 	data, err := json.Marshal(admin.RosterStamp{
 		Store: roster.Store, Generation: roster.Generation, Version: roster.Version, MinGeneration: minGeneration,
 		AcceptsCondition: acceptsCondition, IsBootstrapped: acceptsCondition && roster.IsBootstrapped,
+		IsSoleBootstrap: acceptsCondition && s.Supervisor.IsSoleBootstrap(),
 	})
 	if err != nil {
 		return nil

@@ -53,10 +53,15 @@ func (c *bootstrapCheck) admitsMessage(message *rejoin.Message) bool {
 	return c.isReleased
 }
 
+// IsSoleBootstrap reports whether the member's store was bootstrapped with one voter, and has had no change of members.
+func (s *Supervisor) IsSoleBootstrap() bool {
+	return s.disk.Durable.OriginTerm == 0 && s.known.Version == 0 && s.known.CountVoters() == 1
+}
+
 // FindRunningStore returns a running store that has this member as a voter, or 0, if the member is the sole voter of a bootstrap.
 // That bootstrap is probably a mistake. It awaited no check, and stops no other store, so only this tells it from the store in use.
 func (s *Supervisor) FindRunningStore() kv.StoreID {
-	if s.disk.Durable.OriginTerm > 0 || s.known.Version > 0 || s.known.CountVoters() > 1 {
+	if !s.IsSoleBootstrap() {
 		return 0
 	}
 	hints := s.announcer.hints

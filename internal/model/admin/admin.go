@@ -51,6 +51,14 @@ type StoreCondition struct {
 	// Store, unless zero, is the only store that may execute the request.
 	Store         kv.StoreID
 	MinGeneration uint64
+	// NeedsSeveralVoters excludes a store with RosterStamp.IsSoleBootstrap.
+	NeedsSeveralVoters bool
+}
+
+// NewSoleBootstrapError is the refusal for StoreCondition.NeedsSeveralVoters. It sends the caller on to the next member.
+func NewSoleBootstrapError(store kv.StoreID) error {
+	return kv.Errorf(kv.CodeUnavailable, "it was bootstrapped as the only voter of store %s, and this command knows several voters; "+
+		`if that is the store in use, run "rootcast member add" for another, or use the cluster file of that bootstrap`, store)
 }
 
 // RequestFrame is an encoded Request.
@@ -76,5 +84,6 @@ func (m *RequestFrame) Code(c *wire.Codec) {
 	if c.HasTrailer(m.Condition != StoreCondition{}) {
 		wire.Uint(c, &m.Condition.Store)
 		c.Uint64(&m.Condition.MinGeneration)
+		c.Bool(&m.Condition.NeedsSeveralVoters)
 	}
 }

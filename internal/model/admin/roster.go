@@ -26,6 +26,8 @@ type RosterStamp struct {
 	// AcceptsCondition means that every member can decode RequestFrame.Condition. IsBootstrapped implies it.
 	AcceptsCondition bool `json:"accepts_condition,omitempty"`
 	IsBootstrapped   bool `json:"bootstrapped,omitempty"`
+	// IsSoleBootstrap means that the store was bootstrapped with one voter, and its members have never changed. It implies AcceptsCondition.
+	IsSoleBootstrap bool `json:"sole_bootstrap,omitempty"`
 }
 
 // DenyRequest adds denials to the store. It is answered with a ChangeProgress.
