@@ -41,7 +41,11 @@ The command changes nothing if the store has a leader.`,
 		if err := excludeOmittedMembers(ctx, command, admin, stoppedNames); err != nil {
 			return err
 		}
-		forced, err := admin.ForceRecover(ctx, kv.StoreID(store))
+		records, err := openChangeRecords(command)
+		if err != nil {
+			return err
+		}
+		forced, err := admin.ForceRecover(ctx, kv.StoreID(store), records.listRemovedNames())
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/node/config"
 	"holloway.example/rootcast/internal/node/credentials"
 )
@@ -55,14 +56,22 @@ to repeat. The other nodes learn of the member from the store.`,
 		if err == nil && arguments[0] != added.Name {
 			err = prepareMember(command, added)
 		}
+		var records changeRecords
+		if err == nil {
+			records, err = openChangeRecords(command)
+		}
 		if err != nil {
 			return err
 		}
+		records.recordAddition(added.Name)
 		result, err := admin.AddMember(ctx, added, newWaitReporter(command))
 		if err != nil && arguments[0] != added.Name {
 			return markPartialEffect(err)
 		} else if err != nil {
 			return err
+		}
+		if slices.Contains(result.Voters, added.Name) {
+			records.recordVoter(added.Name)
 		}
 		var note string
 		if added.IsSpare && slices.Contains(result.Voters, added.Name) {
@@ -87,23 +96,37 @@ start it with an empty data directory. No node needs a restart, and no broker a 
 
 The command waits until NEW has caught up. It deletes OLD from the cluster file and the
 credentials directory. If it is interrupted, the leader still gives NEW the role and removes
-OLD: repeat the command to deny OLD, or remove NEW to withdraw the replacement.`,
+OLD: repeat the command to deny OLD, or remove NEW to withdraw the replacement before that.`,
 		Example: `  rootcast member replace kv1 kv4=10.0.0.4:7400
   rootcast member replace kv1 kv4    # kv4 is a spare`,
 		Args: requireArguments(2, 2),
 	}
 	configureAdminCommand(command, addMemberTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
 		oldName := arguments[0]
-		successor, err := prepareReplacement(ctx, command, admin, oldName, arguments[1])
+		successor, hasNewRole, err := prepareReplacement(ctx, command, admin, oldName, arguments[1])
 		if err != nil {
 			return err
 		}
+		records, err := openChangeRecords(command)
+		if err != nil {
+			return err
+		}
+		records.recordAddition(successor.Name)
+		records.recordReplacement(oldName, successor.Name)
 		result, err := admin.ReplaceMember(ctx, oldName, successor, newWaitReporter(command))
+		if errors.Is(err, kv.ErrInvalidArgument) {
+			revertReplacement(ctx, records, admin, oldName, successor.Name, hasNewRole)
+		}
 		if err != nil {
 			return markPartialEffect(err)
 		}
+		records.recordRemoval(oldName)
 		if err := denyRemovedMember(ctx, command, admin, oldName); err != nil {
 			return err
+		}
+		records.deleteRecord(successor.Name + replacementInfix + oldName)
+		if slices.Contains(result.Voters, successor.Name) {
+			records.recordVoter(successor.Name)
 		}
 		// A replacement that began below feature level 8 is not recorded, so a removal of the old member ends it.
 		if !successor.IsLearner && !slices.Contains(result.Voters, successor.Name) && !slices.Contains(result.Spares, successor.Name) {
@@ -123,37 +146,76 @@ func describeRetirement(name string) string {
 	return fmt.Sprintf("Stop %s if it is running, and erase its data directory.\nCopy the cluster file to the members, and reload them.", name)
 }
 
-// prepareReplacement changes no file unless the store can start or continue the replacement. It returns the successor.
-func prepareReplacement(ctx context.Context, command *cobra.Command, admin *adminclient.Client, oldName, argument string) (config.Member, error) {
+// prepareReplacement changes no file unless the store can start or continue the replacement.
+// hasNewRole means that the cluster file listed successor as a plain learner before, or not at all.
+func prepareReplacement(ctx context.Context, command *cobra.Command, admin *adminclient.Client, oldName, argument string) (successor config.Member, hasNewRole bool, err error) {
 	cluster, err := config.Load(getClusterFile(command))
 	if err != nil {
-		return config.Member{}, err
+		return successor, false, err
 	}
 	if name, _, _ := strings.Cut(argument, "="); name == oldName {
-		return config.Member{}, fmt.Errorf(`OLD and NEW are both %q: choose another name, or run "rootcast member remove %[1]s --deny" and then "rootcast member add"`, name)
+		return successor, false, fmt.Errorf(`OLD and NEW are both %q: choose another name, or run "rootcast member remove %[1]s --deny" and then "rootcast member add"`, name)
 	}
 	successor, isListed, err := resolveMember(cluster, argument)
 	if err != nil {
-		return successor, err
+		return successor, false, err
 	}
 	memberNames, err := checkDenialSupport(ctx, command, admin)
 	if err != nil {
-		return successor, err
+		return successor, false, err
 	}
 	old, err := cluster.FindMember(oldName)
 	if !slices.Contains(memberNames, oldName) && (!slices.Contains(memberNames, successor.Name) || err != nil && !cluster.HasDenial(oldName)) {
-		return successor, fmt.Errorf(`%q is not a member: see "rootcast status", or use "rootcast member add"`, oldName)
+		return successor, false, fmt.Errorf(`%q is not a member: see "rootcast status", or use "rootcast member add"`, oldName)
 	}
-	if err == nil && (!isListed || successor.IsLearner && !successor.IsSpare) {
+	if hasNewRole = err == nil && (!isListed || successor.IsLearner && !successor.IsSpare); hasNewRole {
 		successor.IsLearner, successor.IsSpare = old.IsLearner, old.IsSpare
 		if err := raiseLearnerRole(command, successor); err != nil {
-			return successor, err
+			return successor, false, err
 		}
 	}
 	if argument == successor.Name {
-		return successor, nil
+		return successor, hasNewRole, nil
 	}
-	return successor, prepareMember(command, successor)
+	return successor, hasNewRole, prepareMember(command, successor)
+}
+
+// revertReplacement follows the leader's refusal. It changes nothing unless the leader confirms that oldName is still a member,
+// because only a removed voter's successor stays recorded. A forced recovery would await a learner that is listed as a voter.
+func revertReplacement(ctx context.Context, records changeRecords, admin *adminclient.Client, oldName, name string, hasNewRole bool) {
+	roles, err := admin.ReadRoles(ctx)
+	if err != nil || !slices.Contains(slices.Concat(roles.Voters, roles.Learners), oldName) {
+		return
+	}
+	records.deleteRecord(name + replacementInfix + oldName)
+	if hasNewRole && !slices.Contains(roles.Voters, name) {
+		roles.Learners = append(roles.Learners, name)
+		recordRoles(records.command, adminclient.ChangeResult{ChangeProgress: roles}, name, "")
+		records.command.PrintErrf("The cluster file lists %s without a vote.\n", name)
+	}
+}
+
+// removeMember takes the removal of a successor for the withdrawal of its replacement, which must not cost a vote.
+func removeMember(ctx context.Context, command *cobra.Command, admin *adminclient.Client, name string) (adminclient.ChangeResult, error) {
+	records, err := openChangeRecords(command)
+	if err != nil {
+		return adminclient.ChangeResult{}, err
+	}
+	remove, oldName := admin.RemoveMember, records.findPredecessor(name)
+	if oldName != "" {
+		remove = admin.WithdrawReplacement
+	}
+	isNewRemoval := records.recordRemoval(name)
+	result, err := remove(ctx, name, newWaitReporter(command))
+	if err == nil {
+		records.deleteReplacements(name)
+	} else if isNewRemoval && !errors.Is(err, kv.ErrOutcomeUnknown) {
+		records.deleteRecord(name + removalSuffix)
+	}
+	if errors.Is(err, adminclient.ErrLateWithdrawal) {
+		err = fmt.Errorf(`nothing changed: %w; finish it with "rootcast member replace %s %s", and then remove or replace that voter`, err, oldName, name)
+	}
+	return result, err
 }
 
 // checkDenialSupport precedes a removal that denyRemovedMember is to follow.
@@ -191,7 +253,7 @@ The command is safe to interrupt and to repeat.`,
 				return err
 			}
 		}
-		result, err := admin.RemoveMember(ctx, name, newWaitReporter(command))
+		result, err := removeMember(ctx, command, admin, name)
 		if err != nil {
 			return err
 		}

@@ -3,14 +3,17 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/internal/client/adminclient"
 	"holloway.example/rootcast/internal/member/backup"
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/node/config"
 )
 
@@ -31,9 +34,13 @@ Open barrier rounds are aborted.`,
 		Args:    requireArguments(1, 1),
 	}
 	configureAdminCommand(command, defaultBackupTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
-		file, err := os.Open(arguments[0])
+		records, err := openChangeRecords(command)
 		if err != nil {
 			return err
+		}
+		file, err := openFileWithContext(ctx, arguments[0])
+		if err != nil {
+			return markRestoreTimeout(ctx, err)
 		}
 		defer file.Close()
 		input := io.Reader(file)
@@ -41,7 +48,7 @@ Open barrier rounds are aborted.`,
 		if len(stoppedNames) > 0 {
 			verified, err := verifyAndRewindBackup(file, command.ErrOrStderr())
 			if err != nil {
-				return err
+				return markRestoreTimeout(ctx, err)
 			}
 			defer verified.Close()
 			input = verified
@@ -61,13 +68,42 @@ Open barrier rounds are aborted.`,
 			for _, err := range restored.MemberErrors {
 				command.PrintErrf("Warning: %v\nThe store serves without that member, which catches up once it works: see \"rootcast status\"\n", err)
 			}
+			records.deleteAllRecords()
 			completeReplacement(ctx, command, admin, restored.Token.Store, restored.Generation)
 			return printToken(command, restored.Token)
 		})
-		return cmp.Or(refusal, err)
+		return cmp.Or(refusal, markRestoreTimeout(ctx, err))
 	})
 	addStoppedFlag(command, &stoppedNames)
 	return command
+}
+
+// openFileWithContext ends the wait for a pipe's writer, and for its data, with ctx.
+func openFileWithContext(ctx context.Context, path string) (*os.File, error) {
+	var file *os.File
+	opened := make(chan error, 1)
+	go func() { // An open that stays blocked ends with the process.
+		var err error
+		file, err = os.Open(path)
+		opened <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return nil, &os.PathError{Op: "open", Path: path, Err: os.ErrDeadlineExceeded}
+	case err := <-opened:
+		if err == nil {
+			context.AfterFunc(ctx, func() { _ = file.SetReadDeadline(time.Now()) }) // A regular file has no deadline.
+		}
+		return file, err
+	}
+}
+
+// markRestoreTimeout takes an error of the input, all of which precedes the members' writes.
+func markRestoreTimeout(ctx context.Context, err error) error {
+	if ctx.Err() != nil && errors.Is(err, os.ErrDeadlineExceeded) {
+		return kv.Errorf(kv.CodeUnavailable, "the input stalled until the timeout, and the store is unchanged: %v", err)
+	}
+	return err
 }
 
 // verifyAndRewindBackup verifies the checksums in file, and returns file at its start or, for a pipe, an unlinked temporary copy. The caller closes the result.

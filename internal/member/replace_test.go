@@ -132,3 +132,25 @@ func TestPromotedSpareCompletesItsAddition(t *testing.T) {
 	spare.waitForRoles(3, voters[1].name)
 	c.requireNoError(completeChange(c, admin.AddRequest{Name: spare.name, Address: spare.name, IsSpare: true}))
 }
+
+func TestReplacementThatIsRefusedForMemoryIsWithdrawn(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 0)
+	for _, m := range c.members {
+		m.memory = &fixedMemory{quotaBytes: 1 << 30}
+	}
+	c.startAll()
+	leader := c.waitForLeader()
+	leader.putMany("key", 100)
+	c.world.Run(5 * time.Second)
+	old := c.listOthers(leader)[0]
+	c.beginReplacement(old.name, "n1")
+	successor, memory := c.startEmptyMember("n1"), &fixedMemory{quotaBytes: 1 << 10}
+	successor.kill(false)
+	successor.memory = memory
+	successor.start()
+	requireRefusal(t, completeChange(c, newReplaceRequest(old.name, "n1")), "too small for a voter")
+	memory.quotaBytes = 1 << 30
+	leader.requireNoChangeFor(10 * time.Second)
+	c.requireNoError(completeChange(c, newReplaceRequest(old.name, "n1")))
+	requireRefusal(t, completeChange(c, admin.RemoveRequest{Name: "n1", IsWithdrawal: true}), admin.LateWithdrawalRefusal)
+}

@@ -27,10 +27,12 @@ type ForcedStore struct {
 
 // ForceRecover continues a voter's log as a new store, and returns once that serves.
 // selectedStore, unless 0, is the store to continue, in place of the one that the cluster file names.
+// removedNames are the members of the cluster file whose removal has begun, and which have not become voters since.
 //
 // The log may end with a promotion, which only the new store applies. The promoted member is no founder, and cannot
 // recover unless the founders are a majority of the larger group too. Otherwise another request, which includes it, replaces that store.
-func (c *Client) ForceRecover(ctx context.Context, selectedStore kv.StoreID) (ForcedStore, error) {
+func (c *Client) ForceRecover(ctx context.Context, selectedStore kv.StoreID, removedNames []string) (ForcedStore, error) {
+	c.removedNames = removedNames
 	forced, err := c.waitForForce(ctx, selectedStore)
 	if err != nil {
 		return ForcedStore{}, err
@@ -137,7 +139,9 @@ type memberReport struct {
 	// brokerGeneration is 0 if the member has none.
 	brokerGeneration uint64
 	hasDenial        bool // the cluster file denies earlier certificates of its name
-	err              error
+	// wasRemoved means that a command has begun to remove a member of its name, and none has made that a voter since.
+	wasRemoved bool
+	err        error
 }
 
 // findRow returns what the member knows about the one called name.
@@ -165,7 +169,8 @@ func (c *Client) collectReports(ctx context.Context) []memberReport {
 			var status admin.MemberReport
 			err := c.callMember(ctx, member, admin.StatusRequest{}, decodeResult(&status))
 			reports[index] = memberReport{
-				Member: member, rows: status.Members, brokerGeneration: status.BrokerGeneration, hasDenial: c.cluster.HasDenial(member.Name), err: err,
+				Member: member, rows: status.Members, brokerGeneration: status.BrokerGeneration, err: err,
+				hasDenial: c.cluster.HasDenial(member.Name), wasRemoved: slices.Contains(c.removedNames, member.Name),
 			}
 		})
 	}
@@ -222,8 +227,8 @@ func checkReports(reports []memberReport, fileGeneration uint64, selection rejoi
 	// The file also lists pending and replaced members, so every silent one may hold one of only knownVoterCount votes.
 	// A pair has one vote, except that one pair at a time has two during its exchange.
 	if extraVoteCount := min(pairCount, 1); len(failures)-pairCount+extraVoteCount > (knownVoterCount+extraVoteCount)/2 {
-		return fmt.Errorf("nothing changed: the most recent log has only %d of the %d voters in the cluster file, so the members that do not answer "+
-			"may have replaced others, and be a majority; start them, with empty data directories if need be\n%w", knownVoterCount, voterCount, errors.Join(failures...))
+		return fmt.Errorf("nothing changed: the most recent log has only %d of the %d voters in the cluster file, not counting any that was removed, "+
+			"so the members that do not answer may be a majority; start them, with empty data directories if need be\n%w", knownVoterCount, voterCount, errors.Join(failures...))
 	}
 	return nil
 }
@@ -240,10 +245,11 @@ func findNewestLog(selection rejoin.Selection, reports []memberReport) (newest *
 	return newest
 }
 
-// countListedVoters counts the members in reports that r knows as voters. An outgoing voter has passed its vote on.
+// countListedVoters counts the members in reports that r knows as voters. An outgoing voter has passed its vote on,
+// and the log may precede the removal of a name that the cluster file lists still or again.
 func (r *memberReport) countListedVoters(reports []memberReport) (count int) {
 	for _, report := range reports {
-		if row := r.findRow(report.Name); row.IsVoter && !row.IsSpare {
+		if row := r.findRow(report.Name); row.IsVoter && !row.IsSpare && !report.wasRemoved {
 			count++
 		}
 	}
@@ -251,11 +257,11 @@ func (r *memberReport) countListedVoters(reports []memberReport) (count int) {
 }
 
 // countSilentPairs counts the pending replacements that r knows, in which neither the voter nor its successor answers.
-// The record says nothing about a later machine of either name, so a name with a denial forms no pair.
+// The record says nothing about a later machine of either name, so a name with a denial or a removal forms no pair.
 func (r *memberReport) countSilentPairs(reports []memberReport) (count int) {
 	isSilent := func(name string) bool {
 		return slices.ContainsFunc(reports, func(report memberReport) bool {
-			return report.Name == name && report.err != nil && !report.IsLearner && !report.hasDenial
+			return report.Name == name && report.err != nil && !report.IsLearner && !report.hasDenial && !report.wasRemoved
 		})
 	}
 	for _, row := range r.rows {

@@ -26,8 +26,8 @@ type modelState struct {
 	modelMembership
 	fileRoles [len(modelNames)]modelRole
 	isDenied  [len(modelNames)]bool
-	// isReusable marks a withdrawn learner. The invariant assumes that no former voter's name is pending again.
-	isReusable [len(modelNames)]bool
+	// wasRemoved is memberReport.wasRemoved.
+	wasRemoved [len(modelNames)]bool
 	// remainingCount bounds the additions, the removals and the failures of voters beside a spare.
 	remainingCount int
 }
@@ -63,9 +63,13 @@ func (s modelState) listNextStates() (states []modelState) {
 	for index, role := range s.roles {
 		predecessor := slices.Index([]byte(modelNames), s.predecessors[index])
 		switch {
-		case role == 0 && s.fileRoles[index] != 0: // The operator repeats "member replace".
-			addState(0, func(next *modelState) { next.fileRoles[index], next.isDenied[index] = 0, true })
-		case role == 0 && (s.isReusable[index] || index == s.findUnusedName()):
+		case role == 0 && s.fileRoles[index] != 0 && !s.wasRemoved[index]: // The operator repeats "member replace".
+			addState(0, func(next *modelState) {
+				next.fileRoles[index], next.isDenied[index], next.wasRemoved[index] = 0, true, true
+			})
+		case role == 'v' && s.wasRemoved[index] && !s.hasUnfinishedReplacement(): // The command that has added it again ends.
+			addState(0, func(next *modelState) { next.wasRemoved[index] = false })
+		case role == 0 && (s.wasRemoved[index] || index == s.findUnusedName()):
 			addState(1, func(next *modelState) { next.roles[index], next.fileRoles[index] = 'l', 'v' })
 			addState(1, func(next *modelState) { next.roles[index], next.fileRoles[index] = 's', 's' })
 		case role == 'l' && (predecessor < 0 || s.roles[predecessor] == 0):
@@ -75,12 +79,16 @@ func (s modelState) listNextStates() (states []modelState) {
 		case predecessor >= 0 && s.roles[predecessor] == 's':
 			addState(0, func(next *modelState) { next.removeMember(predecessor) })
 		}
-		// "member remove --deny", with a file in which every voter has its vote.
-		if role != 0 && (role != 'v' || s.countVotes(^uint(0)) > 1 && s.fileRoles == s.getFileRoles()) {
-			addState(1, func(next *modelState) {
-				next.removeMember(index)
-				next.fileRoles[index], next.isDenied[index], next.isReusable[index] = 0, true, role == 'l'
-			})
+		// "member remove", with and without --deny.
+		if role != 0 && (role != 'v' || s.countVotes(^uint(0)) > 1 && s.isFileCurrent()) {
+			for _, shouldDeny := range []bool{false, true} {
+				addState(1, func(next *modelState) {
+					next.removeMember(index)
+					if next.wasRemoved[index] = true; shouldDeny {
+						next.fileRoles[index], next.isDenied[index] = 0, true
+					}
+				})
+			}
 		}
 		for voter, voterRole := range s.roles {
 			if voterRole != 'v' || role != 'l' && role != 's' || predecessor >= 0 {
@@ -97,14 +105,27 @@ func (s modelState) listNextStates() (states []modelState) {
 	return states
 }
 
-// getFileRoles returns the roles of a cluster file that is up to date.
-func (s modelState) getFileRoles() [len(modelNames)]modelRole {
+// hasUnfinishedReplacement reports whether the cluster file lists a member that is being replaced, or has been.
+func (s modelState) hasUnfinishedReplacement() bool {
 	for index, role := range s.roles {
-		if role == 'l' {
-			s.roles[index] = 'v'
+		if s.predecessors[index] != 0 || role == 0 && s.fileRoles[index] != 0 && !s.wasRemoved[index] {
+			return true
 		}
 	}
-	return s.roles
+	return false
+}
+
+// isFileCurrent reports whether the cluster file has the result of every replacement and of every promotion of a spare.
+func (s modelState) isFileCurrent() bool {
+	for index, role := range s.roles {
+		if role == 'l' {
+			role = 'v'
+		}
+		if s.fileRoles[index] != role && (role != 0 || !s.wasRemoved[index]) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s modelState) findUnusedName() int {
@@ -148,7 +169,10 @@ func (s modelState) buildReports(silentMask uint, silenceErr error) (reports []m
 		rows = append(rows, row)
 	}
 	for index, role := range s.fileRoles {
-		report := memberReport{Member: config.Member{Name: rows[index].Name, IsLearner: role == 's', IsSpare: role == 's'}, rows: rows, hasDenial: s.isDenied[index]}
+		report := memberReport{
+			Member: config.Member{Name: rows[index].Name, IsLearner: role == 's', IsSpare: role == 's'},
+			rows:   rows, hasDenial: s.isDenied[index], wasRemoved: s.wasRemoved[index],
+		}
 		if silentMask>>index&1 != 0 {
 			report.rows, report.err = nil, silenceErr
 		}
@@ -188,14 +212,15 @@ func TestForceRecoverRefusesBesideSilentMajority(t *testing.T) {
 		visitReachableStates(start, func(past modelState) {
 			visitReachableStates(past, func(current modelState) {
 				quorum, holderMask := current.countVotes(^uint(0))/2+1, current.findLogHolders(past)
-				observed := modelState{modelMembership: past.modelMembership, fileRoles: current.fileRoles, isDenied: current.isDenied}
+				observed := modelState{modelMembership: past.modelMembership, fileRoles: current.fileRoles, isDenied: current.isDenied, wasRemoved: current.wasRemoved}
 				for silentMask := range uint(1) << len(modelNames) {
 					if bits.OnesCount(silentMask) != quorum || current.countVotes(silentMask) != quorum || holderMask&^silentMask == 0 || isChecked[observation{observed, silentMask}] {
 						continue
 					}
 					isChecked[observation{observed, silentMask}] = true
 					if checkReports(observed.buildReports(silentMask, silenceErr), 0, rejoin.Selection{}) == nil {
-						t.Fatalf("accepted with log %q, store %q, file %q and silent mask %07b", past.modelMembership, current.modelMembership, current.fileRoles, silentMask)
+						t.Fatalf("accepted with log %q, store %q, file %q, removals %v and silent mask %07b",
+							past.modelMembership, current.modelMembership, current.fileRoles, current.wasRemoved, silentMask)
 					}
 				}
 			})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/model/admin"
@@ -44,13 +45,37 @@ func (c *Client) RemoveMember(ctx context.Context, name string, reportWait WaitR
 	return c.completeChange(ctx, admin.RemoveRequest{Name: name}, reportWait)
 }
 
+// ErrLateWithdrawal is the refusal of WithdrawReplacement.
+var ErrLateWithdrawal = errors.New(admin.LateWithdrawalRefusal)
+
+// WithdrawReplacement is RemoveMember for a successor, unless that has become a voter.
+func (c *Client) WithdrawReplacement(ctx context.Context, name string, reportWait WaitReporter) (ChangeResult, error) {
+	roles, err := c.ReadRoles(ctx)
+	if err != nil {
+		return ChangeResult{}, err
+	} else if slices.Contains(roles.Voters, name) {
+		return ChangeResult{}, ErrLateWithdrawal
+	}
+	stamp := c.roster.lastStamp.Load()
+	result, err := c.completeChange(ctx, admin.RemoveRequest{Name: name, IsWithdrawal: stamp != nil && stamp.AcceptsCondition}, reportWait)
+	if refusal, isRefusal := errors.AsType[*kv.Error](err); isRefusal && refusal.Message == admin.LateWithdrawalRefusal {
+		err = ErrLateWithdrawal
+	}
+	return result, err
+}
+
+// ReadRoles returns the leader's membership. An empty TransferRequest is complete under any leader.
+func (c *Client) ReadRoles(ctx context.Context) (progress admin.ChangeProgress, err error) {
+	err = c.callLeader(ctx, admin.TransferRequest{}, decodeResult(&progress))
+	return progress, err
+}
+
 // TransferLeader makes name the leader or, if name is empty, any voter but the current leader.
 func (c *Client) TransferLeader(ctx context.Context, name string, reportWait WaitReporter) (ChangeResult, error) {
 	request := admin.TransferRequest{To: name}
 	if name == "" {
-		// The empty request is complete under any leader, and its answer names that leader.
-		var progress admin.ChangeProgress
-		if err := c.callLeader(ctx, request, decodeResult(&progress)); err != nil {
+		progress, err := c.ReadRoles(ctx)
+		if err != nil {
 			return ChangeResult{}, err
 		}
 		request.From = progress.Leader

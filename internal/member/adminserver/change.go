@@ -213,6 +213,8 @@ func (s *changeStep) removeMember(request admin.RemoveRequest) (string, error) {
 		return "", newChangeRefusal("%q is not a member, but %q is: names are case-sensitive", request.Name, similar.Name)
 	case member.RaftID == 0:
 		return s.pollDurableCommit(request.Name), nil
+	case member.IsVoter && request.IsWithdrawal:
+		return "", newChangeRefusal(admin.LateWithdrawalRefusal)
 	case member.IsVoter && s.Members.CountVoters() == 1:
 		return "", newChangeRefusal("member %q is the last voter, and cannot be removed", member.Name)
 	}

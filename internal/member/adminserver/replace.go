@@ -46,6 +46,14 @@ func (s *changeStep) replaceMember(request admin.ReplaceRequest) (string, error)
 	case successor.PredecessorID == 0 && predecessorID != 0 && !successor.IsVoter && s.checkSuccessorMemory(old, successor) == nil:
 		successor.PredecessorID = predecessorID
 		return s.startChange(raftpb.ConfChangeUpdateNode, successor, s.Members.PutMembers(successor))
+	case old.RaftID != 0 && !successor.IsVoter && s.checkSuccessorMemory(old, successor) != nil:
+		// The refusal must leave no record, or else a leader would complete the replacement later.
+		if s.Changer.HasPendingChange() {
+			return waitingForCommit, nil
+		} else if successor.PredecessorID != 0 {
+			successor.PredecessorID = 0
+			return s.startChange(raftpb.ConfChangeUpdateNode, successor, s.Members.PutMembers(successor))
+		}
 	}
 	return s.advanceReplacement(old, successor)
 }

@@ -49,10 +49,15 @@ func (ReplaceRequest) Kind() string { return "replace-member" }
 // RemoveRequest removes a voter or a learner.
 type RemoveRequest struct {
 	Name string `json:"name"`
+	// IsWithdrawal refuses the removal of a voter. It needs feature level 8, below which no leader promotes a successor by itself.
+	IsWithdrawal bool `json:"withdrawal,omitempty"`
 }
 
 // Kind implements Request.
 func (RemoveRequest) Kind() string { return "remove-member" }
+
+// LateWithdrawalRefusal is the message with which the leader refuses RemoveRequest.IsWithdrawal.
+const LateWithdrawalRefusal = "the successor has become a voter, so its replacement cannot be withdrawn"
 
 // TransferRequest makes To the leader or, if To is empty, any voter but From. The zero value changes nothing.
 type TransferRequest struct {
