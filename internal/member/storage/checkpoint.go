@@ -184,21 +184,32 @@ func (d directory) openStream(expected *checkpointFile) (vfs.File, *StreamReader
 // entries up to truncateIndex or the checkpoint's index, whichever is lower. The
 // checkpoint's last entry must be committed and in the log. Appends continue meanwhile.
 func (s *Store) CommitCheckpoint(w *CheckpointWriter, truncateIndex uint64) error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	replaced, dropped, err := s.switchManifest(w, truncateIndex)
+	if err != nil {
+		return err
+	}
+	return s.recordFailure(s.releaseFiles(replaced, dropped))
+}
+
+// switchManifest returns the files that the new manifest may no longer reference.
+func (s *Store) switchManifest(w *CheckpointWriter, truncateIndex uint64) (replaced checkpoint, dropped []segment, err error) {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
 	next, err := s.planCommit(w, truncateIndex)
 	if err != nil {
-		return err
+		return replaced, nil, err
 	}
 	w.isReleased = true // even a failed manifest write may have taken effect
 	if err := s.directory.writeManifest(next); err != nil {
-		return s.recordFailure(err)
+		return replaced, nil, s.recordFailure(err)
 	}
 	s.mutex.Lock()
-	replaced, dropped := s.checkpoint, s.log.dropPrefix(next)
+	defer s.mutex.Unlock()
+	replaced, dropped = s.checkpoint, s.log.dropPrefix(next)
 	s.checkpoint = next.Checkpoint
-	s.mutex.Unlock()
-	return s.recordFailure(s.releaseFiles(replaced, dropped))
+	return replaced, dropped, nil
 }
 
 func (s *Store) planCommit(w *CheckpointWriter, truncateIndex uint64) (*manifest, error) {
@@ -222,7 +233,7 @@ func (s *Store) planCommit(w *CheckpointWriter, truncateIndex uint64) (*manifest
 }
 
 // releaseFiles disposes of the files that the durable manifest no longer references. While a
-// reader is open, checkpoint files wait for a later call. The caller holds manifestMutex.
+// reader is open, checkpoint files wait for a later call. The caller holds checkpointMutex.
 func (s *Store) releaseFiles(replaced checkpoint, segments []segment) error {
 	s.mutex.Lock()
 	current, hasReader := s.checkpoint, s.readerCount > 0

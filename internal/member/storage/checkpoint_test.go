@@ -86,6 +86,38 @@ func TestReaderDefersRemovalOfParts(t *testing.T) {
 	requireCheckpoint(t, s, options, "head b", 5, 6)
 }
 
+// removalObserver calls onRemove before it removes a checkpoint file.
+type removalObserver struct {
+	vfs.FS
+	onRemove func()
+}
+
+func (r *removalObserver) RemoveAll(path string) error {
+	if r.onRemove != nil && strings.HasPrefix(r.PathBase(path), checkpointPrefix) {
+		r.onRemove()
+	}
+	return r.FS.RemoveAll(path)
+}
+
+func TestRiseOfFormatAwaitsNoRemovalOfCheckpoint(t *testing.T) {
+	observer := &removalObserver{FS: vfs.NewMem()}
+	options := newOptions(observer, vfs.NewMem())
+	s, _ := createStore(t, options)
+	observer.onRemove = func() {
+		if !s.manifestMutex.TryLock() {
+			t.Fatal("manifestMutex is held, so the next append would block")
+		}
+		s.manifestMutex.Unlock()
+		s.ExcludeEarlierReleases(IntegrityVersion)
+		requireNoError(t, appendText(s, "during the removal"))
+	}
+	requireNoError(t, commitParts(s, "head a"))
+	if m, err := s.directory.readManifest(); err != nil || m.Version != IntegrityVersion {
+		t.Errorf("the manifest is %+v with error %v, expected version %d", m, err, IntegrityVersion)
+	}
+	requireCheckpoint(t, s, options, "head a", 2, 3)
+}
+
 func TestFindTailStartKeepsRequestedBytes(t *testing.T) {
 	s, _ := createStore(t, newOptions(vfs.NewMem(), vfs.NewMem()))
 	for range 100 {

@@ -20,6 +20,8 @@ type Installation struct {
 // Install replaces the checkpoint and the whole log atomically. A commit index
 // beyond the new log is lowered to its last index.
 func (s *Store) Install(installation Installation) error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
 	if err := s.GetFailure(); err != nil {

@@ -96,10 +96,11 @@ type Store struct {
 	frameBuffer  []byte
 	directBuffer []byte // aligned to a page
 
-	// manifestMutex serializes changes of the manifest. It is taken before mutex
-	// and held during I/O, so appends never take it.
+	// checkpointMutex serializes replacements of the checkpoint, with the slow removal of its files. It is taken first, and never by an append.
+	checkpointMutex sync.Mutex
+	obsoleteFiles   []checkpointFile // replaced while a reader was open
+	// manifestMutex serializes changes of the manifest. It is taken before mutex, and by an append only when the format rises.
 	manifestMutex sync.Mutex
-	obsoleteFiles []checkpointFile // replaced while a reader was open
 
 	// mutex is never held during a write or a sync.
 	mutex        sync.Mutex
