@@ -60,5 +60,6 @@ Not modelled: the halt, and the order of a member's own write and its announceme
 - A power loss that destroys one of three disks and tears another's last write needs `force-recover`.
 - A member that once ran without its volume makes that volume count as a bad disk, until it has recovered.
 - A recovery has one more sync in sequence. Each log sync has one more write to the witness directory: an append of 200 bytes on tmpfs takes 7.1 to 7.7 µs, against 5.7 to 6.0 µs before (three alternating runs on a busy machine). That includes the copy for the direct write.
-- A checkpoint that does not fit in memory beside the member's state is installed without the comparison of timelines.
+- A corrupt directory's commit [halts no store](bugs/corrupt-member-halts-nothing.md) whose voters have all compacted that index.
+- Timelines reach back 64 leaders. A checkpoint or a forced recovery is not compared with an older version.
 - If both histories have an entry of the same term at the member's applied index, only their digests differ. That member then stops alone, and keeps its directory.

@@ -30,3 +30,7 @@ That leader remembers which voter it retires, and removes it. After an election 
 | Record the role, and not the predecessor | The role changes if a spare is promoted meanwhile |
 | List the successor as `learner = true` until its promotion | A repeated `member add` takes its role from that line, and release 0.9.0 refuses a new key |
 | Let `force-recover` ignore every machine that the answering members know as a learner | The old disk of a sole voter knows its two later peers as learners, and would start a second store beside them |
+
+## Refusals and withdrawals
+
+A replacement that the leader refuses [leaves no record and no listed voter](bugs/refused-replacement-stays-recorded.md), and a withdrawal [removes no voter](bugs/late-withdrawal-removes-voter.md).
