@@ -250,7 +250,7 @@ func TestCorruptMemberHaltsOnlyMajorityThatLacksItsCommit(t *testing.T) {
 		"power loss":        {isRebooted: true, laterCount: 20},
 		"shorter history":   {isRebooted: true, isRolledBack: true, isHalted: true},
 		"longer history":    {isRebooted: true, isRolledBack: true, laterCount: 20, isHalted: true},
-		"compacted history": {isRebooted: true, isRolledBack: true, laterCount: 400}, // The voters' files are as after a power loss.
+		"compacted history": {isRebooted: true, isRolledBack: true, laterCount: 400}, // A known issue: no voter has the index any more.
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newLossSetup(t, 1)
@@ -285,7 +285,10 @@ func TestCorruptMemberHaltsOnlyMajorityThatLacksItsCommit(t *testing.T) {
 				}
 				s.requireRefusalUntilForced(s.members[:3]...)
 			} else {
-				s.waitUntil("the learner serves", func() bool { return learner.health.IsServing })
+				s.waitUntil("the learner serves", func() bool { return learner.health.IsServing || learner.replica.supervisor.HasLostCommit() })
+				if !learner.health.IsServing {
+					t.Fatal("the store halted; if it was rolled back, remove the known issue")
+				}
 			}
 			if _, err := learner.disk.Stat("/data/quarantine-1"); (err == nil) != test.isRebooted {
 				t.Errorf("the stat of the quarantine returned %v, expected that it exists: %t", err, test.isRebooted)
