@@ -1,48 +1,55 @@
-"""A barrier that is repeated after a signal handler's exception skips no round, also if it is called with **options.
+"""From CPython 3.11, a barrier that is repeated after a signal handler's exception skips no round (docs/python.md).
 
-The handler raises at the first point at which CPython runs it in the caller's frame. With --control, the call passes a
-keyword, which needs CPython 3.11.
+The call passes its timeout as **options. With --control, it passes a keyword.
 """
 
-import _thread
+import random
 import signal
 import sys
-from types import FrameType
+import time
 
 from launcher import Cluster
 from lib.programs import import_client_package
-from lib.scenario import check_condition, exit_with_result
+from lib.scenario import check_condition, exit_with_result, start_thread
 
-OPTIONS, IS_CONTROL = {"timeout": 30}, "--control" in sys.argv
+NAME, OPTIONS, IS_CONTROL = "job/1/step", {"timeout": 30}, "--control" in sys.argv
+is_armed, peer_tokens = False, []
 
 
-class Interrupter:
-    # A del statement sets the signal, without the check that follows a call.
-    __delitem__ = staticmethod(_thread.interrupt_main)
-    is_armed = True
-
-    def handle_signal(self, _: int, frame: FrameType) -> None:
-        if self.is_armed and frame.f_code is pass_barrier.__code__:
-            self.is_armed = False
-            raise KeyboardInterrupt
-        if self.is_armed:
-            del self[signal.SIGUSR1]
+def raise_interrupt(*_: object) -> None:
+    global is_armed
+    if is_armed:
+        is_armed = False
+        raise KeyboardInterrupt
 
 
 def pass_barrier() -> object:
-    del interrupter[signal.SIGUSR1]
-    token = session.barrier("job/1/a", 0, 1, timeout=30) if IS_CONTROL else session.barrier("job/1/a", 0, 1, **OPTIONS)
-    interrupter.is_armed = False
-    return token
+    global is_armed
+    while True:
+        try:
+            is_armed = True
+            signal.setitimer(signal.ITIMER_REAL, random.uniform(0.0001, 0.004))
+            token = session.barrier(NAME, 0, 2, timeout=30) if IS_CONTROL else session.barrier(NAME, 0, 2, **OPTIONS)
+            is_armed = False
+            return token
+        except KeyboardInterrupt:
+            pass
+
+
+def run_peer() -> None:
+    peer = rootcast.Client(cluster.brokers[0]["endpoint"]).new_session()
+    while True:
+        peer_tokens.append(peer.barrier(NAME, 1, 2))
 
 
 with Cluster("--members", "1", "--brokers", "1") as cluster:
     rootcast = import_client_package(cluster.scratch_directory)
-    session, interrupter = rootcast.Client(cluster.brokers[0]["endpoint"]).new_session(), Interrupter()
-    signal.signal(signal.SIGUSR1, interrupter.handle_signal)
-    try:
-        pass_barrier()
-    except KeyboardInterrupt:
-        released = session.token
-        check_condition(pass_barrier() == released, "the repeated call skipped a round")
-exit_with_result("no round was skipped")
+    session = rootcast.Client(cluster.brokers[0]["endpoint"]).new_session()
+    signal.signal(signal.SIGALRM, raise_interrupt)
+    start_thread(run_peer)
+    tokens, deadline = [], time.monotonic() + 40
+    while time.monotonic() < deadline and len(peer_tokens) <= len(tokens):
+        tokens.append(pass_barrier())
+    time.sleep(1)
+    check_condition(tokens == peer_tokens, f"rank 0 skipped a round: it has {len(tokens)} of {len(peer_tokens)} tokens")
+exit_with_result(f"both ranks have the tokens of {len(tokens)} rounds")
