@@ -183,3 +183,32 @@ func TestRevokedUserCannotListTheNextUsersWaits(t *testing.T) {
 		t.Errorf("a revoked user got the waits %q and error %v", rows, err)
 	}
 }
+
+func TestNextUserCannotListTheRevokedUsersWaitsOnALaggingBroker(t *testing.T) {
+	const nextUser = testUser + 1
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("leaf", broker.Config{FilterGrants: true, AnnounceDelay: transport.Delay{Base: 100 * time.Millisecond}}, "member")
+	w.startBroker("other", broker.Config{}, "member")
+	nextGrant := kv.Grant{User: nextUser, Prefix: "own/"}
+	member.setGrants(writableGrant, nextGrant)
+	waiter, asker := w.connectUser(), w.dial("other", event.Peer{Role: event.RoleLocal, UID: nextUser})
+	asker.conn.Send(asker.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	if err := asker.receive(0, &asker.welcome); err != nil {
+		t.Fatal(err)
+	}
+	expectWaits := func(expectedRows string) {
+		t.Helper()
+		var reply wire.UsageReport
+		err := asker.receive(asker.send(&wire.ListWaits{Timeout: testTimeout, Prefix: "own/"}), &reply)
+		if rows := describeRows(reply.Keys); err != nil || rows != expectedRows || !reply.IsFinal || reply.HasGaps {
+			t.Fatalf("the listing has the rows %q in %+v and error %v, expected the rows %q", rows, reply, err, expectedRows)
+		}
+	}
+	waiter.send(&wire.WaitKey{Timeout: time.Minute, Key: []byte("own/private")})
+	w.Run(time.Second)
+	expectWaits("own/private=1@leaf/1")
+	w.Run(time.Second)
+	member.setGrants(nextGrant)
+	expectWaits("")
+}

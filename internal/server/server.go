@@ -155,7 +155,9 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.access.subscriber, _ = backend.(UserSubscriber)
 	s.access.onNewAccount = s.watches.updateGrantBoundaries
 	s.surveys = &surveyTable{loop: loop, head: head, connections: s.connections}
-	s.usageQueries = &usageQueryTable{loop: loop, connections: s.connections, keyWaits: s.keyWaits, meters: &s.sender.meters, queries: map[uint64]*usageQuery{}}
+	s.usageQueries = &usageQueryTable{
+		loop: loop, connections: s.connections, access: s.access, keyWaits: s.keyWaits, meters: &s.sender.meters, queries: map[uint64]*usageQuery{},
+	}
 	return s
 }
 

@@ -23,6 +23,7 @@ const (
 type usageQueryTable struct {
 	loop        event.Loop
 	connections *connectionSet
+	access      *authorizer
 	keyWaits    *keyWaitTable
 	meters      *meterList
 	queries     map[uint64]*usageQuery // by frame ID
@@ -79,20 +80,32 @@ func (t *usageQueryTable) startQuery(id uint64, message *wire.UsageQuery, serves
 	query.timer.Reset(message.Window + mergeDelay)
 
 	own := &wire.UsageReport{IsFinal: true}
-	var waitingChildren map[*connection]bool
+	var waits waitSummary
 	if message.Window == 0 {
-		own.Keys, waitingChildren = t.keyWaits.summarizeWaits(message.Prefix)
+		waits = t.keyWaits.summarizeWaits(message)
+		own.Keys = waits.keys
 	} else if servesClients && len(*t.meters) < maxMeterCount {
 		query.pendingCount++
 		t.meters.startMeter(t.loop, id, message, func(report usage.Report) { t.addReport(id, &wire.UsageReport{Report: report, IsFinal: true}) })
 	}
 	for _, c := range t.connections.open {
-		if c.isSubscribed && (message.Window != 0 || waitingChildren[c]) {
+		if c.isSubscribed && (message.Window != 0 || waits.children[c]) {
 			query.pendingCount++
 			c.send(id, message)
 		}
 	}
-	t.addReport(id, own)
+	if !waits.hasOtherUser {
+		t.addReport(id, own)
+		return
+	}
+	// That user's grant may have ended before the asker's began. The latest policy then ends its waits.
+	t.access.refreshPolicy(t.loop.Now()+forwardDuration, func(err error) {
+		report := usage.Report{HasGaps: err != nil}
+		if err == nil {
+			report.Keys = t.keyWaits.summarizeWaits(message).keys
+		}
+		t.addReport(id, &wire.UsageReport{Report: report, IsFinal: true})
+	})
 }
 
 func (t *usageQueryTable) handleReport(c *connection, id uint64, body []byte) error {
@@ -125,24 +138,34 @@ func (t *usageQueryTable) addReport(id uint64, report *wire.UsageReport) {
 	}
 }
 
-// summarizeWaits returns the keys under prefix that clients wait for, and the child brokers that wait for any.
-// A child's wait can outlast its client's, so only the child knows whether it counts.
-func (t *keyWaitTable) summarizeWaits(prefix string) (keys usage.Summary, children map[*connection]bool) {
+// waitSummary describes a server's key waits under the prefix of a query.
+type waitSummary struct {
+	// keys are those that clients wait for.
+	keys usage.Summary
+	// children are the child brokers that wait for any. A child's wait can outlast its client's, so only the child knows whether it counts.
+	children map[*connection]bool
+	// hasOtherUser is set if a restricted user asks, and keys has a wait of another restricted user.
+	hasOtherUser bool
+}
+
+func (t *keyWaitTable) summarizeWaits(query *wire.UsageQuery) waitSummary {
 	var table usage.Table
-	children = map[*connection]bool{}
+	summary := waitSummary{children: map[*connection]bool{}}
 	for key, wait := range t.byKey {
-		if !strings.HasPrefix(key, prefix) {
+		if !strings.HasPrefix(key, query.Prefix) {
 			continue
 		}
 		for _, r := range wait.requests {
 			if c := r.connection; c.isBroker() {
-				children[c] = true
+				summary.children[c] = true
 			} else {
 				table.Add(key, usage.SeveralUsers, usage.Counts{usage.Requests: 1})
+				summary.hasOtherUser = summary.hasOtherUser || query.User != 0 && c.account != nil && c.account.user != query.User
 			}
 		}
 	}
-	return table.TakeSummary(), children
+	summary.keys = table.TakeSummary()
+	return summary
 }
 
 // handleUsageQuery queries the children of every frontend of a member.

@@ -31,7 +31,7 @@ type WaitLister struct {
 	isBusy bool
 }
 
-// waitListing is shared by the requests for one prefix.
+// waitListing is shared by the requests of one user for one prefix.
 type waitListing struct {
 	prefix    string
 	user      uint32 // against whose share it counts, or zero for full access
@@ -42,7 +42,10 @@ type waitListing struct {
 func (l *WaitLister) ListWaits(message *wire.ListWaits, done func(*wire.UsageReport, error)) {
 	parent := l.Upstream.Parent()
 	isBelowRelay := parent != nil && parent.IsToRelay()
-	switch index := slices.IndexFunc(l.queue, func(listing *waitListing) bool { return listing.prefix == message.Prefix }); {
+	isShared := func(listing *waitListing) bool {
+		return listing.prefix == message.Prefix && listing.user == message.User
+	}
+	switch index := slices.IndexFunc(l.queue, isShared); {
 	case isBelowRelay, parent == nil:
 		upstream.Call(parent, message, done)
 	case index >= 0:

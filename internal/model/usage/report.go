@@ -23,7 +23,7 @@ type Report struct {
 	Users, Keys Summary
 	// AnsweredBrokers names the brokers whose clients were measured.
 	AnsweredBrokers []string
-	// HasGaps is set if a node did not ask some of its children.
+	// HasGaps is set if a node did not ask some of its children, or omitted its own waits.
 	HasGaps bool
 }
 
