@@ -51,7 +51,7 @@ func (m *Machine) executeWithinBudget(user uint32, request *kv.Txn, body []byte)
 	if err := cmp.Or(m.leases.CheckWrites(m.getContext(), user, set.Writes), set.Err); err != nil {
 		return m.buildRefusal(err)
 	}
-	if err := m.keys.ChargeQuotas(m.level, request.ChecksQuotasStepwise); err != nil {
+	if err := m.keys.ChargeQuotas(m.level, user, request.ChecksQuotasStepwise); err != nil {
 		return m.buildRefusal(err)
 	}
 	m.makeRoomInEntry(set.GetCost())

@@ -255,6 +255,19 @@ func TestCommitThatReplacesADirectoryGetsCredit(t *testing.T) {
 	}
 }
 
+func TestQuotaRefusalOmitsTheSizeOfAnUnreadablePrefix(t *testing.T) {
+	const withSize, withoutSize = `the commit adds 9 bytes to the 8 of prefix "a", and its quota is 10`,
+		`the commit adds 9 bytes to prefix "a", which would exceed its quota of 10`
+	for level, expectedMessage := range map[FeatureLevel]string{LevelCapacity: withSize, LevelIntegrity: withoutSize} {
+		d := newDriverAtLevel(level)
+		d.changePolicy(buildGrant(1), buildGrant(2), kv.PolicyChange{Kind: kv.ChangeGrantRead, User: 2, Prefix: []byte("a")}, buildQuota("a", 10))
+		requireEqual(t, "put outside the grant", d.commitOperations(buildPut("ab", "secret")).Result, kv.CodeOK)
+		for user, expected := range []string{withSize, expectedMessage, withSize} {
+			requireEqual(t, fmt.Sprint("refusal of user ", user), d.commitAs(uint32(user), buildPut("a/b", "growth")).Message, expected)
+		}
+	}
+}
+
 func TestExpiryFreesQuota(t *testing.T) {
 	d := newAdministeredDriver(Limits{})
 	d.changePolicy(buildQuota("a/", 4))

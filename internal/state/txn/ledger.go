@@ -134,15 +134,19 @@ func (l *quotaLedger) tryBlindWrites(writes []Write) bool {
 	return !needsMeasurement
 }
 
-// checkGrowth checks what the current commit has passed to addGrowth.
-func (l *quotaLedger) checkGrowth(editor *tree.Editor, isStepwise bool) error {
+// checkGrowth checks what the current commit has passed to addGrowth. Its error omits the size of a prefix that user may not read.
+func (l *quotaLedger) checkGrowth(editor *tree.Editor, user uint32, isStepwise bool) error {
 	for _, usage := range l.touched {
 		quota := usage.quota
 		growthBytes, needsCheck := usage.total.selectDataBytes(isStepwise)
 		if needsCheck && usage.exceedsQuota(growthBytes) && !l.isExact(usage) {
 			usage.boundBytes, usage.isExact, usage.epoch = int64(editor.MeasurePrefix(quota.Prefix)), true, l.epoch
 		}
-		if needsCheck && usage.exceedsQuota(growthBytes) {
+		switch {
+		case !needsCheck || !usage.exceedsQuota(growthBytes):
+		case user != 0 && l.policy.GetAccess(user).CheckRead(quota.Prefix) != nil:
+			return kv.Errorf(kv.CodeQuotaExceeded, "the commit adds %d bytes to prefix %.128q, which would exceed its quota of %d", growthBytes, quota.Prefix, quota.Bytes)
+		default:
 			return kv.Errorf(kv.CodeQuotaExceeded, "the commit adds %d bytes to the %d of prefix %.128q, and its quota is %d",
 				growthBytes, usage.boundBytes, quota.Prefix, quota.Bytes)
 		}

@@ -10,7 +10,7 @@ import (
 
 // ChargeQuotas returns an error if the evaluated writes exceed a quota. Otherwise it counts them as applied, so ApplyWrites must follow.
 // isStepwise is kv.Txn.ChecksQuotasStepwise.
-func (k *Keyspace) ChargeQuotas(level replicated.Level, isStepwise bool) error {
+func (k *Keyspace) ChargeQuotas(level replicated.Level, user uint32, isStepwise bool) error {
 	set := &k.writeSet
 	if set.measuredCount == 0 && k.fitsStoreBound(sumGrowth(set.Writes)) && k.ledger.tryBlindWrites(set.Writes) {
 		return nil
@@ -24,10 +24,13 @@ func (k *Keyspace) ChargeQuotas(level replicated.Level, isStepwise bool) error {
 		}
 	}
 	isStepwise = isStepwise && !level.ChargesNetGrowthOnly()
-	err := k.checkQuotas(&total, isStepwise)
+	if level < replicated.LevelIntegrity {
+		user = 0 // Those levels give the size of a prefix to every user.
+	}
+	err := k.checkQuotas(&total, user, isStepwise)
 	if !level.ChargesNetGrowthOnly() && !isStepwise && errors.Is(err, kv.ErrQuotaExceeded) && !set.deletedPrefixes.IsEmpty() {
 		total = growthTotal{net: k.creditPrefixDeletions(set)}
-		err = k.checkQuotas(&total, false)
+		err = k.checkQuotas(&total, user, false)
 	}
 	k.ledger.endCommit(err == nil)
 	return err
@@ -60,8 +63,8 @@ func (k *Keyspace) creditPrefixDeletions(set *WriteSet) (net growth) {
 	return net
 }
 
-func (k *Keyspace) checkQuotas(total *growthTotal, isStepwise bool) error {
-	if err := k.ledger.checkGrowth(k.editor, isStepwise); err != nil {
+func (k *Keyspace) checkQuotas(total *growthTotal, user uint32, isStepwise bool) error {
+	if err := k.ledger.checkGrowth(k.editor, user, isStepwise); err != nil {
 		return err
 	}
 	if err := k.checkStoreQuota(total, isStepwise); err != nil {
