@@ -23,7 +23,7 @@ Only the last was built, and none was timed.
 - A report has only the time that the sender's own readers asked for. With the pin's whole remaining time, members would extend each other's pins by the network delay.
 - Adoption alone is not enough. A restarted member has no old tree, and its brokers return to it within 5 s. It forwards their
   `Pin` and `Fetch` to the peer that reported the version last. Copying the tree would cost up to the store's size.
-- At a limit, adopted pins are evicted before those of a member's own readers, and forwarding covers them.
+- At a limit, adopted pins are evicted before those of a member's own readers, and forwarding covers them. A report [names each pin's user](bugs/failover-loses-pin-evicted-by-other-user.md), so the largest user loses them first.
 
 ## Limits
 

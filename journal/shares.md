@@ -59,7 +59,7 @@ Another, on one of those leaves and on a 25th, must then get no error from one a
 | Redis memory | Leaf | Users take turns beyond the pool, and stalled connections are evicted, those of the largest user first. It leaves 4 MiB to new requests | Unit tests, scenario |
 | Rate queues | Broker | The rule | Unit test |
 | Partly received requests | All | Half for a restricted user | Unit tests |
-| Pins: number and bytes | Member | The rule for their number; eviction from the largest user for their bytes | Unit tests, scenario |
+| Pins: number and bytes | Member | The rule for their number; eviction from the largest user for their bytes, also among adopted ones | Unit tests, scenario |
 | Replays of unpublished versions | Member | Fair queue, 8,192 for each user, now also for watches | Unit tests of exact reads |
 | Staged large commits | Leader | The rule | Unit tests |
 | Leases, keys with a lifetime, open rounds | State | The rule, by user or grant | Unit tests |
@@ -77,7 +77,7 @@ Another, on one of those leaves and on a 25th, must then get no error from one a
 - The caches, the feeds' retained changes, the log of fingerprints, and transient pins of watches. Losing them costs a fetch or a comparison.
 - The Redis gateway's one command beyond its pool. Beside 1,000 stalled transactions of one user, another's larger commands waited up to 2.9 s, and none failed. A large transaction that idles for 2 s while anybody waits is evicted.
 - The buffers of a loop, at whose limit the slowest connection is closed.
-- Pins that a member has adopted from a peer, and the 8 fetches that it forwards to one.
+- The number of pins that a member has adopted from a peer, and the 8 fetches that it forwards to one.
 - Whatever passes a broker of release 0.9.0, which names no user.
 
 Key waits and barrier calls have no reservation. If a newcomer puts their user beyond its share, some of their next attempts get `ErrOverloaded`, and the client repeats them.

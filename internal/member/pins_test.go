@@ -27,6 +27,22 @@ func (m *testMember) forwardFetch(message *wire.Fetch) (reply *pinshare.Reply, e
 	return reply, err
 }
 
+func TestAdoptedPinHasItsReader(t *testing.T) {
+	const user = 1001
+	c := startTestCluster(t, 1, 3)
+	first := c.waitForLeader()
+	held, released := first.put("key", []byte("held")), first.put("key", []byte("released"))
+	_, heldErr := first.replica.History().PinForHolder(held, nil, user, first.loop.Now())
+	_, releasedErr := first.replica.History().PinForRead(released, user+1, first.loop.Now())
+	c.requireNoError(errors.Join(heldErr, releasedErr))
+	c.world.Run(time.Second)
+	for _, m := range c.listOthers(first) {
+		if pins := m.replica.History().ListPins(m.loop.Now()); len(pins) != 2 || pins[0].Reader != user || pins[1].Reader != user+1 {
+			t.Errorf("%s has the pins %+v, expected one each of the users %d and %d", m.name, pins, user, user+1)
+		}
+	}
+}
+
 func TestPinOutlivesItsMemberAndEndsWithItsRenewals(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	first := c.waitForLeader()

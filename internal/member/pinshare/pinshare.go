@@ -74,8 +74,13 @@ type forwardedFetch struct {
 	done  func(*Reply, error)
 }
 
-// pinReport answers each ping on ChannelControl while the sender has pins. releasedPins needs statemachine.LevelCapacity.
-type pinReport struct{ pins, releasedPins []history.PinStatus }
+// pinReport answers each ping on ChannelControl while the sender has pins.
+type pinReport struct {
+	// releasedPins needs statemachine.LevelCapacity.
+	pins, releasedPins []history.PinStatus
+	// hasReaders needs statemachine.LevelIntegrity. The Reader of each pin then follows both lists.
+	hasReaders bool
+}
 
 // Code implements wire.Layout.
 func (m *pinReport) Code(c *wire.Codec) {
@@ -84,14 +89,22 @@ func (m *pinReport) Code(c *wire.Codec) {
 		c.Duration(&pin.RequestedFor)
 	}
 	wire.Slice(c, &m.pins, maxReportedPins, codePin)
-	if c.HasTrailer(len(m.releasedPins) > 0) {
+	if c.HasTrailer(len(m.releasedPins) > 0 || m.hasReaders) {
 		wire.Slice(c, &m.releasedPins, maxReportedPins, codePin)
+	}
+	if m.hasReaders = c.HasTrailer(m.hasReaders); !m.hasReaders {
+		return
+	}
+	for _, pins := range [][]history.PinStatus{m.pins, m.releasedPins} {
+		for index := range pins {
+			wire.Uint(c, &pins[index].Reader)
+		}
 	}
 }
 
 // newPinReport reports a released pin as an ordinary one below statemachine.LevelCapacity.
 func newPinReport(pins []history.PinStatus, level statemachine.FeatureLevel) *pinReport {
-	report := new(pinReport)
+	report := &pinReport{hasReaders: level >= statemachine.LevelIntegrity}
 	for _, pin := range pins {
 		if pin.IsReleased && level >= statemachine.LevelCapacity {
 			report.releasedPins = append(report.releasedPins, pin)
@@ -107,7 +120,11 @@ func (m *pinReport) listPins() []history.PinStatus {
 	for index := range m.releasedPins {
 		m.releasedPins[index].IsReleased = true
 	}
-	return slices.Concat(m.pins, m.releasedPins)
+	pins := slices.Concat(m.pins, m.releasedPins)
+	for index := range pins {
+		pins[index].HasReader = m.hasReaders
+	}
+	return pins
 }
 
 // snapshotFetch renews the pin of a version, and asks for its root and for any nodes.

@@ -210,7 +210,7 @@ func (p Pinner) Pin(version uint64, now time.Duration) (tree.Tree, error) {
 }
 
 // PinForHolder is Pin until holder calls Unpin. user is a restricted user, or zero for full access.
-// A new pin beyond the user's share gets kv.ErrOverloaded for their number, and kv.ErrQuotaExceeded for the memory that they retain.
+// A new pin beyond the user's share gets kv.ErrOverloaded.
 func (p Pinner) PinForHolder(version uint64, holder PinHolder, user uint32, now time.Duration) (tree.Tree, error) {
 	end := now + wire.PinDuration
 	expiry := pinExpiry{requests: []pinRequest{{holder, end}}, requestedUntil: end}

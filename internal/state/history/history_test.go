@@ -86,9 +86,9 @@ func TestAdoptedPinNeverDisplacesARequestedOne(t *testing.T) {
 	}
 	requirePinCode(t, history, 1, 0, kv.CodeOK)
 	history.AdoptPins(history.ExtendPins([]PinStatus{{Version: 2, RequestedFor: wire.PinDuration}}, time.Second), time.Second)
-	statetest.RequireEqual(t, "pins after the adoption", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s false} {2 0s false}]")
+	statetest.RequireEqual(t, "pins after the adoption", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s false 0 true} {2 0s false 0 false}]")
 	requirePinCode(t, history, 3, time.Second, kv.CodeOK)
-	statetest.RequireEqual(t, "pins past PinCount", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s false} {3 15s false}]")
+	statetest.RequireEqual(t, "pins past PinCount", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s false 0 true} {3 15s false 0 true}]")
 }
 
 func TestPinIsChargedForWhatItRetains(t *testing.T) {
@@ -295,7 +295,7 @@ func TestPinBecomesTransientWhenItsLastHolderEnds(t *testing.T) {
 	}
 	history.Add(d.applyOperations(buildAdd("counter", 1)), 0)
 	statetest.RequireEqual(t, "ordinary pins", slices.DeleteFunc(history.ListPins(0), func(p PinStatus) bool { return p.IsReleased }),
-		[]PinStatus{{held, wire.PinDuration, false}})
+		[]PinStatus{{held, wire.PinDuration, false, user, true}})
 	statetest.RequireEqual(t, "last released version is retained", isRetained(history, released), true)
 }
 

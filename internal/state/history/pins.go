@@ -62,7 +62,7 @@ type pinExpiry struct {
 	// The members share a transient pin until sharedUntil, which covers the released requests of
 	// all of them. releasedUntil covers those of this one. Neither exceeds transientUntil.
 	sharedUntil, releasedUntil time.Duration
-	// reader is the user of the requests, or kv.UnmappedUser for several. Each user's transient pins displace only its own.
+	// reader is the user of the requests on all members, or kv.UnmappedUser for several. Each user's transient pins displace only its own.
 	reader    uint32
 	hasReader bool
 	// The pin counts against the share of the restricted user owner until ownedUntil.
@@ -129,13 +129,19 @@ type PinStatus struct {
 	RequestedFor time.Duration
 	// IsReleased means that their requests were released, so that an adopted pin is transient too.
 	IsReleased bool
+	// Reader, if HasReader, is their restricted user, zero for full access, or kv.UnmappedUser for several.
+	Reader    uint32
+	HasReader bool
 }
 
 func (s PinStatus) buildExpiry(now time.Duration) pinExpiry {
+	expiry, end := pinExpiry{reader: s.Reader, hasReader: s.HasReader}, now+s.RequestedFor
 	if s.IsReleased {
-		return pinExpiry{transientUntil: now + s.RequestedFor, sharedUntil: now + s.RequestedFor}
+		expiry.transientUntil, expiry.sharedUntil = end, end
+	} else {
+		expiry.keptUntil = end
 	}
-	return pinExpiry{keptUntil: now + s.RequestedFor}
+	return expiry
 }
 
 // ListPins returns the pins that the members share, in version order.
@@ -146,16 +152,16 @@ func (h *History) ListPins(now time.Duration) []PinStatus {
 	for index := range h.pins {
 		switch p := &h.pins[index]; {
 		case p.requestedUntil <= now && p.releasedUntil > now:
-			listed = append(listed, PinStatus{p.version, p.releasedUntil - now, true})
+			listed = append(listed, PinStatus{p.version, p.releasedUntil - now, true, p.reader, p.hasReader})
 		case !p.isTransient(now) || p.sharedUntil > now:
-			listed = append(listed, PinStatus{p.version, max(p.requestedUntil-now, 0), false})
+			listed = append(listed, PinStatus{p.version, max(p.requestedUntil-now, 0), false, p.reader, p.hasReader})
 		}
 	}
 	return listed
 }
 
-// PinForPeer is Pin for another member, whose copy of ListPins may be outdated. Its request names no user, so a transient
-// pin must not become an ordinary one outside every share. It stays transient, or gets kv.ErrSnapshotExpired if it is not shared.
+// PinForPeer is Pin for another member, whose copy of ListPins may be outdated. Its request names no user, so the pin keeps its reader, and
+// a transient pin must not become an ordinary one outside every share. It stays transient, or gets kv.ErrSnapshotExpired if it is not shared.
 func (h *History) PinForPeer(version uint64, now time.Duration) (tree.Tree, error) {
 	h.mutex.RLock()
 	index, isPinned := h.pins.searchVersion(version)
@@ -164,7 +170,8 @@ func (h *History) PinForPeer(version uint64, now time.Duration) (tree.Tree, erro
 	h.mutex.RUnlock()
 	switch {
 	case !isTransient:
-		return h.Pin(version, now)
+		end := now + wire.PinDuration
+		return h.pinUntil(version, pinExpiry{requests: []pinRequest{{expiresAt: end}}, requestedUntil: end}, now)
 	case !isShared:
 		return tree.Tree{}, kv.Errorf(kv.CodeSnapshotExpired, "version %d has only a transient pin", version)
 	}

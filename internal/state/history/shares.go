@@ -34,25 +34,44 @@ func (s *pinSet) checkShare(user uint32, now time.Duration, maxCount int) error 
 	return nil
 }
 
+// readerTotals has the bytes that pins retain, by their reader.
+type readerTotals map[uint32]uint64
+
+// findLargest returns zero if t is empty.
+func (t readerTotals) findLargest() (largest uint32) {
+	for _, reader := range slices.Sorted(maps.Keys(t)) {
+		if _, exists := t[largest]; !exists || t[reader] > t[largest] {
+			largest = reader
+		}
+	}
+	return largest
+}
+
 // selectVictim returns the index of the least recently requested or renewed pin, so a pin that was adopted never displaces
-// one of this member's readers. Past Limits.PinBytes, it spares the readers other than the one whose pins retain most.
-// It also spares the pins without a reader if that one has half of the limit.
+// one of this member's readers. Past Limits.PinBytes, it spares this member's readers other than the one whose pins retain most,
+// and likewise the readers of the adopted pins. If the former is a restricted user with half of the limit, it spares all other pins.
 func (s *pinSet) selectVictim(now time.Duration, limits Limits, oldest *windowEntry) int {
-	hasReader := func(p *pin) bool { return p.hasReader && max(p.requestedUntil, p.releasedUntil) > now }
-	isCandidate := func(*pin) bool { return true }
-	readerBytes := map[uint32]uint64{}
+	isLocal := func(p *pin) bool { return p.hasReader && max(p.requestedUntil, p.releasedUntil) > now }
+	isAdopted := func(p *pin) bool { return p.hasReader && max(p.keptUntil, p.sharedUntil) > now }
+	localBytes, adoptedBytes := readerTotals{}, readerTotals{}
 	s.visitRetainedBytes(oldest, func(p *pin, byteCount uint64) {
-		if hasReader(p) {
-			readerBytes[p.reader] += byteCount
+		if isLocal(p) {
+			localBytes[p.reader] += byteCount
+		} else if isAdopted(p) {
+			adoptedBytes[p.reader] += byteCount
 		}
 	})
-	if len(*s) <= limits.PinCount && len(readerBytes) > 0 {
-		largest := slices.MaxFunc(slices.Sorted(maps.Keys(readerBytes)), func(a, b uint32) int { return cmp.Compare(readerBytes[a], readerBytes[b]) })
-		isCandidate = func(p *pin) bool {
-			if hasReader(p) {
-				return p.reader == largest
-			}
-			return largest == 0 || readerBytes[largest] <= limits.PinBytes/2
+	localReader, adoptedReader := localBytes.findLargest(), adoptedBytes.findLargest()
+	isCandidate := func(p *pin) bool {
+		switch {
+		case len(*s) > limits.PinCount:
+			return true
+		case isLocal(p):
+			return p.reader == localReader
+		case localReader != 0 && localBytes[localReader] > limits.PinBytes/2:
+			return false
+		default:
+			return !isAdopted(p) || p.reader == adoptedReader
 		}
 	}
 	compareAges := func(a, b *pin) int {

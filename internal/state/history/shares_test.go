@@ -56,5 +56,31 @@ func TestPinsThatGrowAfterTheirAdmissionEvictOnlyTheirUsers(t *testing.T) {
 	for index := range 20 {
 		overwriteValue(fmt.Sprint("heavy/", index), time.Second)
 	}
-	statetest.RequireEqual(t, "pins past PinBytes", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s false}]")
+	statetest.RequireEqual(t, "pins past PinBytes", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s false 1002 true}]")
+}
+
+func TestAdoptedPinsPastPinBytesEvictOnlyTheirUsers(t *testing.T) {
+	for _, reader := range []uint32{heavyUser, 0} {
+		d, limits := newDriver(), Limits{WindowBytes: 1, PinBytes: 10 * valueBytes}
+		serving, adopting := New(limits), New(limits)
+		writeAndPin := func(user uint32, now time.Duration) {
+			update := d.applyOperations(buildPut("key", strings.Repeat(fmt.Sprintf("%10d", d.version), valueBytes/10)))
+			for _, history := range []*History{serving, adopting} {
+				history.Add(update, now)
+				history.Expire(now)
+			}
+			_, err := serving.PinForHolder(d.version, nil, user, now)
+			statetest.RequireEqual(t, "code of the pin", kv.CodeOf(err), kv.CodeOK)
+			_, err = serving.PinForPeer(d.version, now) // A forwarded renewal must not change the reader.
+			statetest.RequireEqual(t, "code of the peer's pin", kv.CodeOf(err), kv.CodeOK)
+			adopting.AdoptPins(adopting.ExtendPins(serving.ListPins(now), now), now)
+		}
+		writeAndPin(lightUser, 0)
+		for range 20 {
+			writeAndPin(reader, time.Second)
+		}
+		if pins := adopting.ListPins(time.Second); len(pins) > 12 || pins[0].Version != 1 {
+			t.Errorf("beside user %d, the member keeps the adopted pins %v, expected version 1 and at most 11 others", reader, pins)
+		}
+	}
 }
