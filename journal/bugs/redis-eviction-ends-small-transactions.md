@@ -1,7 +1,8 @@
-# An eviction of Redis connections discarded small transactions needlessly
+# An eviction ends small Redis transactions before another user's large one
 
-- **Found by:** a model testing release 0.10.0. Release 0.9.0 does not have it.
-- **Symptom:** two users each paused within a transaction of over 1 MiB, and another command waited for memory. All 20 idle transactions of the larger user, of 10 bytes each, then failed with `TRYAGAIN`.
-- **Cause:** `evictStalledAccounts` sorts once by each user's total, and does not reduce that total as it evicts. So a user's smallest connections precede the next user's largest.
-- **Fix:** none yet.
-- **Test:** the scenario `redis-eviction-ends-small-transactions`.
+- **Found by:** a model as tester of [the order by user](one-user-evicts-redis-transaction.md).
+- **Symptom.** Two users each pause in a transaction of over 1 MiB, and a command waits for 2 s. All 20 idle transactions of 10 bytes that the larger user also has get `TRYAGAIN` at `EXEC`. Release 0.9.0 keeps them.
+- **Cause.** `evictStalledAccounts` ordered the connections by their user's total before any eviction.
+- **Fix.** Each eviction takes the largest connection of the user who then has most.
+- **Cost.** A second sort, four times a second while commands wait.
+- **Test.** `TestEvictionTakesAnotherUsersLargeAccountBeforeSmallOnes`.

@@ -308,9 +308,16 @@ func (p *memoryPool) evictStalledAccounts() {
 			}
 		}
 	}
-	slices.SortFunc(stalled, func(first, second *account) int {
-		return cmp.Or(cmp.Compare(userBytes[second.uid], userBytes[first.uid]), cmp.Compare(second.byteCount, first.byteCount))
-	})
+	// An account's priority is what its user still has once the user's larger accounts are evicted.
+	slices.SortFunc(stalled, func(first, second *account) int { return cmp.Compare(second.byteCount, first.byteCount) })
+	priorities := make(map[*account]int, len(stalled))
+	for _, a := range stalled {
+		if a != p.overLimitAccount {
+			priorities[a] = userBytes[a.uid]
+			userBytes[a.uid] -= a.byteCount
+		}
+	}
+	slices.SortStableFunc(stalled, func(first, second *account) int { return cmp.Compare(priorities[second], priorities[first]) })
 	for _, a := range stalled {
 		if a != p.overLimitAccount {
 			if excessBytes <= 0 {

@@ -137,6 +137,26 @@ func TestStalledAccountsOfTheLargestUserAreEvictedFirst(t *testing.T) {
 	})
 }
 
+func TestEvictionTakesAnotherUsersLargeAccountBeforeSmallOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const smallBytes = 1 << 10
+		pool := newTestPool()
+		reserveBytes(t, pool, largeReservationBytes)
+		halfBytes := selectPoolLimit(budget.MaxSmallCommandBytes, false)/2 - smallBytes
+		small, isSmallEvicted := reserveBytes(t, pool, smallBytes)
+		small.account.clientWaitCount.Add(1)
+		for uid := range uint32(2) {
+			large, _ := reserveBytes(t, pool, halfBytes)
+			large.account.uid = uid
+			large.account.clientWaitCount.Add(1)
+		}
+		waiter := reservation{account: openTestAccount(pool, 0)}
+		if err := waiter.growTo(t.Context(), halfBytes); err != nil || isSmallEvicted.Load() {
+			t.Errorf("error = %v, small transaction evicted = %t; expected neither", err, isSmallEvicted.Load())
+		}
+	})
+}
+
 func TestIdleTransactionSurvivesBusyPool(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
