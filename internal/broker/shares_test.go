@@ -162,3 +162,27 @@ func TestWatchCountsAsNewAfterAPauseOfAMinute(t *testing.T) {
 	c.repeatWatches(ids, version)
 	_ = c.expectError(ids[slices.Max(slices.Collect(maps.Keys(ids)))], kv.CodeQuotaExceeded)
 }
+
+func TestWatchesFromAnExpiredVersionStayWithinTheShare(t *testing.T) {
+	countWatches := func(startsExpired bool) (watchCount int) {
+		w := newTestWorld(t)
+		member, _ := startSmallLeaf(w)
+		member.setGrants(writableGrant)
+		c, expiredVersion := w.connectUser(), member.write()
+		member.oldestVersion = member.write()
+		for index := 0; startsExpired && index < 100; index++ {
+			c.sendWatch(fmt.Sprint("own/", index+100), expiredVersion)
+			w.Run(4 * time.Millisecond) // The request and its feed end, and the reservation stays.
+		}
+		for index := range 100 {
+			id := c.sendWatch(fmt.Sprint("own/", index+100), member.oldestVersion)
+			if w.Run(time.Millisecond); c.frames[id] == nil {
+				watchCount++
+			}
+		}
+		return watchCount
+	}
+	if actual, expected := countWatches(true), countWatches(false); actual != expected {
+		t.Errorf("after requests from an expired version, the user has %d watches, expected its share of %d", actual, expected)
+	}
+}

@@ -118,10 +118,11 @@ func (m *memoryLedger) admitWatch(r *Request, state watchState, watchBytes, feed
 			"those of %s, which take %d, may not exceed what remains free", totalBytes, limit, holder.describeHolder(), holder.watchBytes)
 	}
 	// A holder's paused watches count against its own new ones as open ones do, so that together they stay within its share.
-	// A dormant one also counts for the feed that it would reopen. Beyond the share, a new watch replaces one, which has probably ended.
+	// One without a feed also counts for the feed that it would reopen. Beyond the share, a new watch replaces a dormant one, which has probably ended.
 	dormantBytes := holder.measureDormantBytes()
 	pausedBytes := holder.reservedBytes + dormantBytes
-	needsReplacement := state == watchNew && pausedBytes > 0 && !budget.IsWithinShare(heldBytes+pausedBytes, totalBytes+pausedBytes+dormantBytes, limit)
+	missingFeedBytes := dormantBytes + min(holder.reservedBytes, max(holder.watchBytes+holder.reservedBytes-holder.feedBytes, 0))
+	needsReplacement := state == watchNew && pausedBytes > 0 && !budget.IsWithinShare(heldBytes+pausedBytes, totalBytes+pausedBytes+missingFeedBytes, limit)
 	replacedBytes := min(watchBytes, dormantBytes)
 	if needsReplacement && replacedBytes == 0 {
 		return kv.Errorf(kv.CodeOverloaded, "the watches of %s that are between two requests take %d bytes, the rest of its share",
