@@ -127,3 +127,26 @@ func TestExactReadHoldsNoPin(t *testing.T) {
 		t.Errorf("a later Pin returned %v and holds pins of the users %v, expected no error and one pin", err, member.pinUsers)
 	}
 }
+
+func TestPinThatFollowsAnUnpinReachesTheMember(t *testing.T) {
+	for _, isAfterReply := range []bool{false, true} {
+		w, member, _ := startGrantedChain(t, broker.Config{})
+		version := member.write("own/a", "1")
+		first, second := w.connect("leaf"), w.connect("leaf")
+		w.Run(time.Second)
+		pin := &wire.Pin{Timeout: testTimeout, Version: version}
+		member.process.SetPaused(true)
+		first.send(pin)
+		w.Run(10 * time.Millisecond)
+		first.sendUnpin(version)
+		w.Run(10 * time.Millisecond)
+		member.process.SetPaused(!isAfterReply)
+		w.Run(10 * time.Millisecond)
+		id := second.send(pin)
+		w.Run(10 * time.Millisecond)
+		member.process.SetPaused(false)
+		if err := second.receive(id, &wire.PinReply{}); err != nil || len(member.pinUsers) != 2 {
+			t.Errorf("isAfterReply=%t: the Pin returned %v, and the member got %d pins, expected 2", isAfterReply, err, len(member.pinUsers))
+		}
+	}
+}

@@ -40,8 +40,8 @@ type Nodes struct {
 	fetches  map[tree.Hash]*nodeFetch
 	// A transient pin must not satisfy a request for an ordinary one, so each kind has its table.
 	pins, transientPins pinTable
-	// pinCalls holds the callbacks of each open wire.Pin.
-	pinCalls map[wire.Pin][]func(server.Snapshot, error)
+	// pinCalls holds, by version, the open calls that another caller may join.
+	pinCalls map[uint64][]*pinCall
 	// prefetchBytes is the distance at which PrefetchRange stops.
 	prefetchBytes int
 	// usesParentLink is set while a fetch is open on that link.
@@ -58,7 +58,7 @@ func NewNodes(loop event.Loop, nodes *cache.Nodes, links *upstream.Upstream, cou
 	return &Nodes{
 		loop: loop, nodes: nodes, upstream: links, counters: counters, onFill: onFill,
 		fetches: map[tree.Hash]*nodeFetch{}, pins: pinTable{}, transientPins: pinTable{},
-		pinCalls: map[wire.Pin][]func(server.Snapshot, error){},
+		pinCalls: map[uint64][]*pinCall{},
 	}
 }
 

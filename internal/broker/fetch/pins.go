@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/broker/upstream"
@@ -30,6 +31,14 @@ type pinnedRoot struct {
 // pinTable holds up to maxPins roots by version.
 type pinTable map[uint64]pinnedRoot
 
+// pinCall is an open wire.Pin.
+type pinCall struct {
+	request   wire.Pin
+	callbacks []func(server.Snapshot, error)
+	// isHeld is cleared if an Unpin follows the request. The parent then holds no pin for its reply.
+	isHeld bool
+}
+
 // Pin implements server.Backend. Concurrent calls for one version, user and kind of pin share a request.
 func (n *Nodes) Pin(requested wire.Pin, done func(server.Snapshot, error)) {
 	now, version, pins := n.loop.Now(), requested.Version, n.pins
@@ -43,27 +52,36 @@ func (n *Nodes) Pin(requested wire.Pin, done func(server.Snapshot, error)) {
 		done(n.OpenSnapshot(pin.root), nil)
 		return
 	}
-	n.pinCalls[request] = append(n.pinCalls[request], done)
-	if len(n.pinCalls[request]) > 1 {
-		return
+	for _, open := range n.pinCalls[version] {
+		if open.request == request {
+			open.callbacks = append(open.callbacks, done)
+			return
+		}
 	}
+	call := &pinCall{request, []func(server.Snapshot, error){done}, isHeld}
+	n.pinCalls[version] = append(n.pinCalls[version], call)
 	upstream.Call(n.upstream.Parent(), &request, func(reply *wire.PinReply, err error) {
 		var snapshot server.Snapshot
 		if err == nil {
 			pin := pinnedRoot{reply.Root, now, pins[version].heldUntil, n.upstream.GetCounters().ParentConnections}
-			if isHeld {
+			if call.isHeld {
 				pin.heldUntil = now + pinReuseInterval
 			}
 			pins.recordPin(pin)
 			snapshot = n.OpenSnapshot(reply.Root)
 		}
-		callbacks := n.pinCalls[request]
-		delete(n.pinCalls, request)
+		n.removePinCalls(version, func(open *pinCall) bool { return open == call })
 		err = n.classifyExpiry(version, err)
-		for _, callback := range callbacks {
+		for _, callback := range call.callbacks {
 			callback(snapshot, err)
 		}
 	})
+}
+
+func (n *Nodes) removePinCalls(version uint64, isRemoved func(*pinCall) bool) {
+	if n.pinCalls[version] = slices.DeleteFunc(n.pinCalls[version], isRemoved); len(n.pinCalls[version]) == 0 {
+		delete(n.pinCalls, version)
+	}
 }
 
 // Unpin implements server.PinReleaser. The pin at an earlier parent lasts until it expires.
@@ -73,6 +91,10 @@ func (n *Nodes) Unpin(version uint64) {
 			pin.heldUntil = 0
 			n.pins[version] = pin
 		}
+		n.removePinCalls(version, func(open *pinCall) (wasHeld bool) {
+			wasHeld, open.isHeld = open.isHeld, false
+			return wasHeld
+		})
 		parent.SendUnpin(version)
 	}
 }
