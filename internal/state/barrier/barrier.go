@@ -62,7 +62,7 @@ func (t *Table) ApplyArrival(context replicated.Context, arrival *wire.ArrivalSe
 	if open.arrivedCount == 0 && old == nil {
 		open.owner = findRoundOwner(context, open.name)
 	}
-	if err := t.reserveCapacity(open, arrival.ArrivalSets); err != nil {
+	if err := t.reserveCapacity(context, open, arrival.ArrivalSets); err != nil {
 		return result, err
 	}
 	open.prepareWrite(t.generation)

@@ -3,6 +3,7 @@ package barrier
 import (
 	"slices"
 
+	"github.com/RaduBerinde/btreemap"
 	"github.com/zeebo/xxh3"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -27,6 +28,9 @@ func (t *Table) GetUsage() Usage {
 
 // totalRoundBytesFactor times Limits.OpenRoundBytes bounds the rounds of all owners.
 const totalRoundBytesFactor = 4
+
+// maxSkippedRounds bounds the work of findEvictableRound.
+const maxSkippedRounds = 64
 
 // roundUsage is the open rounds of one owner.
 type roundUsage struct{ count, byteCount uint64 }
@@ -64,20 +68,42 @@ func (t *Table) adjustUsage(open *Round, delta int) {
 }
 
 // reserveCapacity frees the capacity to apply holds to target, by evicting other rounds that have no ranks.
-func (t *Table) reserveCapacity(target Round, arrivalSets []wire.ArrivalSet) error {
+func (t *Table) reserveCapacity(context replicated.Context, target Round, arrivalSets []wire.ArrivalSet) error {
 	for !t.hasCapacity(target, arrivalSets) {
-		oldest, _, isFound := t.emptyRounds.Min()
-		if oldest.name == target.name {
-			oldest, _, isFound = t.emptyRounds.Max()
-		}
-		if !isFound || oldest.name == target.name {
+		name, isFound := t.findEvictableRound(context, target)
+		if !isFound {
 			usage := t.usages[target.owner]
 			return kv.Errorf(kv.CodeOverloaded, "cannot open barrier %q: %d rounds of %d bytes are open, of which its user has %d of %d bytes, and the limits are %d and %d",
 				target.name, t.rounds.Len(), t.roundBytes, usage.count, usage.byteCount, t.limits.OpenRoundCount, t.limits.OpenRoundBytes)
 		}
-		t.removeRound(oldest.name)
+		t.removeRound(name)
 	}
 	return nil
+}
+
+// findEvictableRound returns a round without ranks to evict for target. For wire.MaxArrivalSetTTL after a withdrawal or a challenge,
+// only that round rejects a delayed arrival. From LevelIntegrity on, an owner who has more rounds cannot evict it meanwhile.
+func (t *Table) findEvictableRound(context replicated.Context, target Round) (name string, isFound bool) {
+	if context.Level < replicated.LevelIntegrity {
+		oldest, _, isFound := t.emptyRounds.Min()
+		if oldest.name == target.name {
+			oldest, _, isFound = t.emptyRounds.Max()
+		}
+		return oldest.name, isFound && oldest.name != target.name
+	}
+	skippedCount := 0
+	for key := range t.emptyRounds.Ascend(btreemap.Min[deadlineKey](), btreemap.Max[deadlineKey]()) {
+		empty, _ := t.findRound(key.name)
+		// A withdrawal fixes the size until its own time, and a challenge for up to wire.MaxArrivalSetTTL longer.
+		isRecent := empty.isSizeFixed(context.LogTime - wire.MaxArrivalSetTTL)
+		if key.name != target.name && (!isRecent || t.usages[empty.owner].count >= t.usages[target.owner].count) {
+			return key.name, true
+		}
+		if skippedCount++; skippedCount == maxSkippedRounds {
+			break
+		}
+	}
+	return "", false
 }
 
 // hasCapacity lets a round start with at most a quarter of what its owner has left of Limits.OpenRoundBytes. The owner's rounds that have

@@ -47,3 +47,29 @@ func TestCheckpointRecordsOfLargeBarriersAreBounded(t *testing.T) {
 	}
 	restoreState(t, d.State())
 }
+
+func TestUserAtItsShareEvictsNoRecentWithdrawalOfAnother(t *testing.T) {
+	for level, expectedOutcome := range map[FeatureLevel]wire.BarrierOutcome{LevelCapacity: wire.BarrierReleased, LevelIntegrity: 0} {
+		d := newDriver(Limits{OpenRoundCount: 16})
+		d.applyBatch(0, AppendLevel(nil, level))
+		d.changePolicy(buildChange(kv.ChangeGrantWrite, heavyUser, "heavy/"), buildChange(kv.ChangeGrantWrite, lightUser, "light/"))
+		d.sendArrivalSet("light/b", 2, buildArrivalSet(1, 2)) // This withdrawal has overtaken the arrival of epoch 1.
+		d.Machine = restoreState(t, d.State())
+		for index := 0; d.sendArrivalSet(fmt.Sprint("heavy/", index), 2, buildArrivalSet(1, 1, 0)).Err == nil; {
+			index++
+		}
+		d.sendArrivalSet("light/b", 2, buildArrivalSet(1, 1, 0))
+		requireEqual(t, "outcome for the other rank", d.sendArrivalSet("light/b", 2, buildArrivalSet(2, 1, 1)).Reply.Outcome, expectedOutcome)
+	}
+}
+
+func TestOldWithdrawalsOfOthersRefuseNobody(t *testing.T) {
+	d := startTwoUsers(Limits{OpenRoundCount: 16})
+	for index := range 4 {
+		d.sendArrivalSet(fmt.Sprint("light/", index), 2, buildArrivalSet(1, 2))
+	}
+	d.applyBatch(wire.MaxArrivalSetTTL, nil)
+	for index := range 8 {
+		requireEqual(t, "error within half of the limit", d.sendArrivalSet(fmt.Sprint("heavy/", index), 2, buildArrivalSet(1, 1, 0)).Err, nil)
+	}
+}
