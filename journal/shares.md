@@ -59,7 +59,7 @@ Another, on one of those leaves and on a 25th, must then get no error from one a
 | Redis memory | Leaf | Users take turns beyond the pool, and stalled connections are evicted, those of the largest user first. It leaves 4 MiB to new requests | Unit tests, scenario |
 | Rate queues | Broker | The rule | Unit test |
 | Partly received requests | All | Half for a restricted user | Unit tests |
-| Pins: number and bytes | Member | The rule for their number; eviction from the largest user for their bytes, also among adopted ones | Unit tests, scenario |
+| Pins: number and bytes | Member | The rule for their number; eviction from the largest user for their bytes, also among adopted ones | Table; unit tests and scenarios for their bytes |
 | Replays of unpublished versions | Member | Fair queue, 8,192 for each user, now also for watches | Unit tests of exact reads |
 | Staged large commits | Leader | The rule | Unit tests |
 | Leases, keys with a lifetime, open rounds | State | The rule, by user or grant | Unit tests |
@@ -71,7 +71,7 @@ Another, on one of those leaves and on a 25th, must then get no error from one a
 
 **Not divided by user:**
 
-- The number of deduplication records, and the manifests of fences. Records of up to 256 bytes leave a window of at least 260,000 commits, and usual ones 1.4 million. The leader's limit on a heavy user bounds how fast they pass.
+- [The number of deduplication records](bugs/one-user-shortens-deduplication-window.md), and the manifests of fences. Records of up to 256 bytes leave a window of at least 260,000 commits, and usual ones 1.4 million. The leader's limit on a heavy user bounds how fast they pass.
 - Barrier outcomes before the last of a name, the callers of rounds with 16,384 or more, and an allgather's record of whether its values were complete.
 - Reads, listings and fetches at a relay or member, which count against the child's connection, and the 8 MiB of unsent requests on a link.
 - The caches, the feeds' retained changes, the log of fingerprints, and transient pins of watches. Losing them costs a fetch or a comparison.

@@ -177,7 +177,26 @@ func buildArrival(name string, rank int) wire.Request {
 	return &wire.Arrive{Timeout: longTimeout, Name: name, Size: 100, Ranks: []uint32{uint32(rank)}}
 }
 
+// buildPutOrPin alternates puts with pins of the versions that they create.
+func buildPutOrPin(u *userConnection, _, index int) wire.Request {
+	if index%2 == 0 {
+		return u.buildCommit(kv.Operation{Kind: kv.OperationPut, Key: "heavy/key"})
+	}
+	return &wire.Pin{Timeout: shortTimeout, Version: u.welcome.Head.Root.Version + uint64(index/2) + 1}
+}
+
+// resourceFills omits what this cluster lacks, or would take minutes to fill. In these tests, one user fills it and another is served:
+//
+//   - The bytes of pins: history.TestNewPinsPastPinBytesEvictOnlyTheirUsers, and TestAdoptedPinsPastPinBytesEvictOnlyTheirUsers.
+//   - Redis memory: resp.TestUsersTakeTurnsOverLimit, TestStalledAccountsOfTheLargestUserAreEvictedFirst,
+//     and the scenario open-multi-makes-leaf-refuse-all-users.
+//   - Open rounds: statemachine.TestUserLeavesRoomForBarriersOfOthers, and TestUserAtItsShareEvictsNoRecentWithdrawalOfAnother.
+//   - Outcomes of barriers: statemachine.TestBarriersOfOneUserEvictNoLastOutcomeOfAnother.
+//   - Leases: statemachine.TestLeaseBelongsToItsUser. Their keys: TestJobLeavesRoomForExpiringKeysOfOthers.
+//   - The bytes of deduplication records: statemachine.TestLargeResultsOfOneUserEvictNoRecordOfAnother.
+//     Their number has no shares, which TestSmallCommitsOfOneUserEvictTheRecordsOfAnother shows.
 var resourceFills = []resourceFill{
+	{name: "pins", leafCount: 12, callCount: 800, buildRequest: buildPutOrPin, expectedRefusal: "user 5001 has pinned"},
 	{name: "waiting reads", leafCount: heavyLeafCount, callCount: 200, buildRequest: buildWaitingRead, expectedRefusal: "from user 5001"},
 	{name: "connections and requests", leafCount: 1, connectionCount: 16_000, callCount: 200, buildRequest: buildWaitingRead, expectedRefusal: "from user 5001"},
 	{name: "watches of a leaf", leafCount: 1, callCount: 9000, buildRequest: buildLongWatch, expectedRefusal: "those of user 5001"},

@@ -74,6 +74,23 @@ func TestLargeResultsOfOneUserEvictNoRecordOfAnother(t *testing.T) {
 	}
 }
 
+// This is a known issue: see journal/bugs/one-user-shortens-deduplication-window.md.
+func TestSmallCommitsOfOneUserEvictTheRecordsOfAnother(t *testing.T) {
+	const limitCount = 64
+	d := startTwoUsers(Limits{CommitRecordCount: limitCount})
+	appliedBody, lostBody := d.buildBodyOfUser(lightUser, buildAdd("light/counter", 1)), d.buildBodyOfUser(lightUser, buildAdd("light/counter", 1))
+	requireEqual(t, "result of the first attempt", d.commitBody(appliedBody).Result, kv.CodeOK)
+	for range 2 * limitCount {
+		requireEqual(t, "result of the heavy user's put", d.commitAs(heavyUser, buildPut("heavy/key", "")).Result, kv.CodeOK)
+	}
+	for _, body := range [][]byte{appliedBody, lostBody} {
+		if result := d.commitBody(body).Result; result != kv.CodeOutcomeUnknown {
+			t.Fatalf("the light user's retry has the result %v: remove the known issue", result)
+		}
+	}
+	requireEqual(t, "its counter", d.readValue("light/counter"), "1")
+}
+
 func (d *driver) sendArrivalAtRound(name string, round uint64, size, rank uint32, ticket uint64) wire.ArriveReply {
 	sent := wire.ArrivalSet{ID: ticket, Epoch: 1, TTL: wire.MaxArrivalSetTTL, Callers: wire.AppendCallers(nil, rank, ticket)}
 	slices.Sort(sent.Callers)
