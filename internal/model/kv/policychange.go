@@ -159,6 +159,8 @@ func (p *Policy) applyChange(previous *Policy, change PolicyChange, features Pol
 	quota := Quota{Prefix: name, Bytes: change.Bytes}
 	switch change.Kind {
 	case ChangeGrantRead, ChangeGrantWrite:
+		replaced, _ := p.grantsByUser.find(grant.getUserKey())
+		grant.IsJob = replaced.IsJob // The job has not ended.
 		p.putGrant(grant)
 	case ChangeRevoke:
 		if !p.removeGrant(grant) {

@@ -27,5 +27,7 @@ func TestJobCannotStartWithinAnotherUsersJob(t *testing.T) {
 		statetest.RequireEqual(t, "start within a grant", applyChange(kv.ChangeStartJob, 2, "job/9/0/"), kv.CodeOK)
 		statetest.RequireEqual(t, "start within the user's own job", applyChange(kv.ChangeStartJob, 2, "job/9/0/own/"), kv.CodeOK)
 		statetest.RequireEqual(t, "start within another user's job", applyChange(kv.ChangeStartJob, 3, "job/9/0/sub/"), expected)
+		applyChange(kv.ChangeGrantWrite, 2, "job/9/0/")
+		statetest.RequireEqual(t, "start after a change of that job's grant", applyChange(kv.ChangeStartJob, 3, "job/9/0/other/"), expected)
 	}
 }
