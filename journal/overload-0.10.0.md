@@ -51,7 +51,7 @@ It now takes a latency that has lasted for two round trips without a backlog.
 | And this one | 193, 1,926, 10,960 | 0 |
 | And change 3 | 710, 7,725, 20,877 | 0 |
 
-A rise to 800 ms [still fails calls](bugs/latency-jump-starves-commits.md).
+A rise to 800 ms had [two more causes](bugs/latency-jump-starves-commits.md).
 
 ## 3. Some windows starved
 

@@ -226,6 +226,8 @@ func (t *commitTable) Commit(message *wire.Commit, done func(*wire.CommitReply, 
 	bodyHash, selected := hashBody(message), t.selectCommitLink(len(message.Body))
 	if open := t.findOpenCall(message, bodyHash); open != nil {
 		superseded := open.commitAttempt
+		// The reply answers the first attempt. Timed from this one, it would lower the window's base latency for good.
+		attempt.startTime, attempt.startVersion = superseded.startTime, superseded.startVersion
 		open.commitAttempt = attempt
 		t.finishAttempt(superseded, nil, server.ErrRetried)
 		return open.withdraw

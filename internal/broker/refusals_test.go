@@ -10,6 +10,7 @@ import (
 	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/transport"
 )
 
 // sendCommitsFor sends a commit about every millisecond, and answers each that reaches member with err. It returns the counts of both.
@@ -98,5 +99,28 @@ func TestRetryOfForwardedCommitPassesTheQueue(t *testing.T) {
 	w.answerCommit(member, &wire.CommitReply{Version: 1}, nil)
 	if err := c.receive(retryID, new(wire.CommitReply)); err != nil {
 		t.Errorf("the retry got %v, expected the outcome of the first attempt", err)
+	}
+}
+
+// The retry gets its reply within 50 ms. If that were the window's base latency, the usual 400 ms would look like an overload.
+func TestRetryOfForwardedCommitDoesNotShrinkTheWindow(t *testing.T) {
+	const latency = 400 * time.Millisecond
+	countForwardedCommits := func(hasRetry bool) int {
+		w := newTestWorld(t)
+		member := w.startMember("member", 1)
+		member.answersCommits = true
+		w.startBroker("relay", broker.Config{Role: role.TopRelay, LinkDelay: transport.Delay{Base: latency}}, "member")
+		c := w.connect("relay")
+		for index := range 20 * minCommitWindow {
+			c.send(makeCommit(index))
+		}
+		if w.Run(latency - 50*time.Millisecond); hasRetry {
+			c.send(makeCommit(0))
+		}
+		w.Run(5 * latency / 2)
+		return member.commitCount
+	}
+	if count, expected := countForwardedCommits(true), countForwardedCommits(false); count != expected || count <= 4*minCommitWindow {
+		t.Errorf("%d commits were forwarded with a retry and %d without, expected the same growth of the window", count, expected)
 	}
 }

@@ -30,12 +30,15 @@ type OverloadBound struct {
 	baseLatency time.Duration
 	// recentLatency is the least one since nextRaiseTime.
 	recentLatency, nextRaiseTime time.Duration
+	slowStart                    slowStart
 }
 
 // ObserveBacklog precedes Window.FinishRequest for an applied commit. The store has committed versionCount versions since its startTime.
 func (b *OverloadBound) ObserveBacklog(versionCount uint64, startTime, now time.Duration) {
+	leastBacklog := leastBacklogMargin * float64(b.MinBacklogCount)
+	b.baseLatency = max(b.baseLatency, b.slowStart.observeCommit(versionCount, leastBacklog, startTime, now))
 	// Smaller windows would hardly lower such a latency. It must last for a round trip, so that a stall does not become the base.
-	if float64(versionCount) <= leastBacklogMargin*float64(b.MinBacklogCount) && startTime >= b.nextRaiseTime {
+	if float64(versionCount) <= leastBacklog && startTime >= b.nextRaiseTime {
 		b.baseLatency, b.recentLatency, b.nextRaiseTime = max(b.baseLatency, b.recentLatency), now-startTime, now
 	}
 }
@@ -47,5 +50,6 @@ func (b *OverloadBound) limitGrowth(growth float64, latency time.Duration) float
 	}
 	b.baseLatency = min(cmp.Or(b.baseLatency, latency), latency, maxBaseLatency)
 	b.recentLatency = min(b.recentLatency, latency)
-	return min(growth, (float64(2*b.baseLatency+maxOverloadDelay+b.QueueTime/queueTimeDivisor)/float64(max(latency, 1))-1)/2)
+	maxGrowth := (float64(2*b.baseLatency+maxOverloadDelay+b.QueueTime/queueTimeDivisor)/float64(max(latency, 1)) - 1) / 2
+	return min(growth, b.slowStart.limitGrowth(maxGrowth, latency))
 }

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -16,6 +17,8 @@ type orderedStore struct {
 	maxWaits []time.Duration
 	replies  map[time.Duration][]func()
 	random   *rand.Rand
+	// Beyond maxQueuedCount, unless it is zero, a window's oldest commit times out.
+	maxQueuedCount int
 }
 
 const sharingWindowCount, commitsPerStep = 16, 2
@@ -61,6 +64,9 @@ func (s *orderedStore) runLoad(duration time.Duration) {
 			index, arrivalTime := step%sharingWindowCount, s.now
 			if window := s.windows[index]; window.IsFull() {
 				window.Queue.Push(0, nil, 1, func() { s.sendCommit(index, arrivalTime) })
+				if s.maxQueuedCount > 0 && window.Queue.totalCost > s.maxQueuedCount {
+					window.Queue.Pop()
+				}
 			} else {
 				s.sendCommit(index, arrivalTime)
 			}
@@ -86,5 +92,44 @@ func TestWindowsShareTheBacklogOfASlowStore(t *testing.T) {
 		if s.runLoad(3 * time.Second); slices.Max(s.maxWaits) > test.maxWait {
 			t.Errorf("%+v: the longest waits after 12 s are %v", test, s.maxWaits)
 		}
+	}
+}
+
+// At 100 ms the windows are far above their least limits, so the backlog does not show that the rise is no queue.
+func TestWindowsCarryTheirLoadAfterALastingRiseOfTheLatency(t *testing.T) {
+	for _, test := range []struct{ before, after, recoveryTime time.Duration }{
+		{0, 250 * time.Millisecond, 6 * time.Second},
+		{0, 400 * time.Millisecond, 12 * time.Second},
+		{100 * time.Millisecond, 800 * time.Millisecond, 24 * time.Second},
+	} {
+		s := newOrderedStore()
+		s.addedLatency, s.maxQueuedCount = test.before, 4000*commitsPerStep
+		s.runLoad(5 * time.Second)
+		s.addedLatency = test.after
+		s.runLoad(test.recoveryTime)
+		previousVersion := s.version
+		s.runLoad(4 * time.Second)
+		if count, offeredCount := s.version-previousVersion, uint64(4000*commitsPerStep*sharingWindowCount); count < offeredCount*9/10 {
+			t.Errorf("%+v: %d of %d commits completed", test, count, offeredCount)
+		} else if test.before == 0 && slices.Max(s.maxWaits) > 0 {
+			t.Errorf("%+v: the longest waits are %v, expected no queue", test, s.maxWaits)
+		}
+	}
+}
+
+// A capacity that drifts changes the backlog at a constant latency, so it can begin a slow start.
+func TestSlowStartsKeepTheBacklogOfAnOverloadedStoreShort(t *testing.T) {
+	s := newOrderedStore()
+	s.maxQueuedCount = 3000 * commitsPerStep
+	s.runLoad(3 * time.Second)
+	var backlogs []time.Duration
+	for step := range 400 {
+		s.setCapacity(0.6 + 0.3*math.Cos(float64(step)/16))
+		s.runLoad(100 * time.Millisecond)
+		backlogs = append(backlogs, s.freeTime-s.now)
+	}
+	slices.Sort(backlogs)
+	if median, longest := backlogs[len(backlogs)/2], backlogs[len(backlogs)-1]; median > 600*time.Millisecond || longest > 1500*time.Millisecond {
+		t.Errorf("the store's backlog has a median of %v and a maximum of %v", median, longest)
 	}
 }

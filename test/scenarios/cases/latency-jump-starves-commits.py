@@ -1,6 +1,6 @@
 """No commit of a light load fails when the members' replies begin to take 800 ms.
 
-With --control they take 100 ms.
+With --control they take 100 ms, and otherwise with --long 1.5 s.
 """
 
 import subprocess
@@ -20,7 +20,7 @@ with Cluster("--brokers", "1") as cluster:
     load = cluster.start_process([program, cluster.brokers[0]["endpoint"]], stdout=subprocess.PIPE, text=True)
     time.sleep(3)
     for proxy in proxies:
-        proxy.delay_seconds = 0.1 if "--control" in sys.argv else 0.8
+        proxy.delay_seconds = 0.1 if "--control" in sys.argv else 1.5 if "--long" in sys.argv else 0.8
     result = load.communicate(timeout=60)[0].strip()
     check_condition(result.startswith("0 of"), result)
 exit_with_result(result)
