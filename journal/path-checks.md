@@ -34,6 +34,7 @@ The failure outlasts a new connection to the same peer, which a broker makes at 
 
 A reply can have about 1 MiB. So the fetch follows only a passed ReadIndex and renewal, a link has one open at most, and an alternative gets it only until it first passes.
 The alternative must deliver it within the check's timeout. A refusal by admission control is no symptom.
+A fetch whose version [has expired](bugs/expired-fetch-keeps-broker-at-failed-parent.md) at an alternative is not repeated any more.
 
 The check before a return repeats a fetch that was open when a link to that parent closed. Without that, a child returned to a parent that drops large packets towards it, and moved 11 times in 50 s.
 

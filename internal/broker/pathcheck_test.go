@@ -312,3 +312,23 @@ func TestBusyLeafReturnsToIdleRelay(t *testing.T) {
 	}
 	w.expectParentState(leaf, "relay", 2)
 }
+
+// The renewals keep the failure open, so its checks go on repeating the fetch of the value.
+func TestExpiredFetchDoesNotKeepBrokerAtFailedParent(t *testing.T) {
+	w := newTestWorld(t)
+	request := w.startLargeValueMembers("first", "second")["value"]
+	leaf := w.startBroker("leaf", broker.Config{}, "first", "second")
+	first, second, c := w.members[0], w.members[1], w.connect("leaf")
+	first.filteredPeerName, first.renewalError, second.renewalError = "leaf", errNoMajority, errNoMajority
+	c.repeatRequest(makeRenewal())
+	c.retryRequest(request, 8*time.Second)
+	w.expectParentState(leaf, "first", 1)
+	for _, member := range w.members {
+		member.oldestVersion = member.write("value", "new")
+	}
+	second.renewalError = nil
+	w.Run(3 * time.Second)
+	if name := leaf.GetStats().ParentName; name != "second" {
+		t.Errorf("the parent is %q, expected the member that accepts renewals", name)
+	}
+}

@@ -133,7 +133,7 @@ type pathFailure struct {
 	startTime, symptomTime time.Duration
 	// hasStall is set if requests did not arrive at the parent, whose checks are then padded.
 	hasStall bool
-	// read, which may be nil, is the first fetch that failed.
+	// read, which may be nil, is the first fetch that failed, until its version expires.
 	read wire.Request
 	// checkCount counts the turns of the other parents.
 	checkCount int
@@ -232,7 +232,12 @@ func (u *Upstream) checkAlternative(failure *pathFailure, index int) {
 	}
 	if l != failure.alternative {
 		check.isPadded, check.read = true, failure.read
-		check.acceptsReadResult = func(err error) bool { return err == nil && u.loop.Now()-startTime < check.timeout }
+		check.acceptsReadResult = func(err error) bool {
+			if kv.CodeOf(err) == kv.CodeSnapshotExpired {
+				failure.read = nil // No parent could pass with it. The next fetch that fails replaces it.
+			}
+			return err == nil && u.loop.Now()-startTime < check.timeout
+		}
 	}
 	l.checkPath(check, func(hasPassed bool) {
 		state.isSuspect = !hasPassed
