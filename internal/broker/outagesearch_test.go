@@ -105,6 +105,8 @@ func TestLeafOfALargeClusterRarelyDialsMembersInAnOutage(t *testing.T) {
 	f.Run(time.Minute)
 	if f.leafDialCount > 8*len(f.members) {
 		t.Errorf("the leaf dialed members %d times in a minute, expected about 5 for each", f.leafDialCount)
+	} else if f.leafDialCount <= 8 {
+		t.Errorf("the leaf dialed members only %d times in a minute: remove the known issue, and make 8 the limit", f.leafDialCount)
 	}
 	f.expectParentState(f.leaf, "first", 1)
 	f.cutOffRelays()
@@ -120,5 +122,47 @@ func TestLeafOfALargeClusterRarelyDialsRelaysWhileMembersAreDown(t *testing.T) {
 	// A dial takes a few packets.
 	if packetCount := f.countLeafPackets("second", time.Minute); packetCount > 30 {
 		t.Errorf("the leaf sent %d packets to another relay in a minute, expected those of about 5 dials", packetCount)
+	}
+}
+
+// One of 103 relays has 1,333 leaves, so the product of the two counts is nine times the number of leaves.
+func TestLeafOfAnUnevenTreeSearchesAsOftenAsInTheLargestCluster(t *testing.T) {
+	f := newLargeClusterFixture(t)
+	config := buildLeafConfig(fixtureRelayNames...)
+	config.MemberChildCount, config.SiblingCount = 103, 1333
+	f.reconfigureBroker(f.leaf, config, fixtureMemberNames...)
+	f.setQuorumAge(time.Minute)
+	f.Run(10 * time.Second)
+	f.cutOffRelays()
+	f.setQuorumAge(0)
+	f.expectMoveToMember(33 * time.Second)
+}
+
+// This is an expected failure: see journal/bugs/silent-parents-delay-return-after-outage.md.
+func TestEachSilentMemberDelaysABrokerAfterALongOutage(t *testing.T) {
+	var longestDelay time.Duration
+	for offset := time.Duration(0); offset < 30*time.Second; offset += 2 * time.Second {
+		w := newTestWorld(t)
+		for _, name := range fixtureMemberNames {
+			w.startMember(name, 1)
+		}
+		leaf := w.startBroker("leaf", broker.Config{}, fixtureMemberNames...)
+		setBlocked := func(names []string, isBlocked bool) {
+			for _, name := range names {
+				w.SetBlocked("leaf", name, isBlocked)
+				w.SetBlocked(name, "leaf", isBlocked)
+			}
+		}
+		setBlocked(fixtureMemberNames, true)
+		w.Run(90*time.Second + offset)
+		setBlocked(fixtureMemberNames[2:], false)
+		startTime := w.Now()
+		w.RunUntil(time.Minute, func() bool { return leaf.GetStats().ParentConnections > 1 })
+		longestDelay = max(longestDelay, w.Now()-startTime)
+	}
+	if longestDelay <= 6*time.Second {
+		t.Errorf("the broker had a parent within %v: remove the known issue", longestDelay)
+	} else if longestDelay > 12*time.Second {
+		t.Errorf("the broker had no parent for %v, expected at most 5s for each silent member", longestDelay)
 	}
 }

@@ -8,6 +8,9 @@ import (
 // searchInterval separates the searches of all leaves together, while their parents have no majority.
 const searchInterval = time.Millisecond
 
+// maxLeafCount is that of the largest supported cluster. It bounds the estimate of a leaf whose relay has more children than the others.
+const maxLeafCount = 20_000
+
 // outageSearch paces the dials of a broker below a relay, while its parent has no majority. Usually no member has one either, and the
 // relays find the first that does. The broker's own dials matter only if its relays are cut off. See journal/parent-choice.md.
 type outageSearch struct {
@@ -19,7 +22,7 @@ type outageSearch struct {
 
 // measureSearchPeriod returns the time in which every leaf of the cluster has one turn. It is zero for a member's child.
 func (u *Upstream) measureSearchPeriod() time.Duration {
-	return time.Duration(u.config.MemberChildCount*u.config.SiblingCount) * searchInterval
+	return time.Duration(min(u.config.MemberChildCount*u.config.SiblingCount, maxLeafCount)) * searchInterval
 }
 
 // pauseSearch follows each whole pass, since any member may be the only one that this broker reaches in the majority. The broker waits for all other leaves' turns.
