@@ -4,13 +4,19 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
 )
 
-// versionsPerAllgather bounds the versions that a call causes: its put and the expiry of that, and its share of a round's
-// completion and two deletions. A lost value repeats them.
-const versionsPerAllgather = 6
+const (
+	// versionsPerRound are a round's release and the deletion of its values. Each rank's put takes one more.
+	versionsPerRound = 2
+	// versionsPerFailedAllgather are the call's put, the deletion of that, and a round that no rank heard of.
+	versionsPerFailedAllgather = 2 + versionsPerRound
+	// The store keeps a value for at least minGatheredValueTTL, so a round whose calls were all shorter was not repeated.
+	minGatheredValueTTL = 500 * time.Millisecond
+)
 
 // IsAllgather reports whether the request is a call of Allgather: one of KindBarrier with a Contribution.
 func (r *Request) IsAllgather() bool { return r.Kind == KindBarrier && r.Contribution != nil }
@@ -29,8 +35,25 @@ func (c *checker) listAllgathers() []*Operation {
 	return slices.DeleteFunc(slices.Clone(c.history.Operations), func(call *Operation) bool { return !call.IsAllgather() })
 }
 
-func (c *checker) countAllgatherVersions() uint64 {
-	return versionsPerAllgather * uint64(len(c.listAllgathers()))
+// countAllgatherVersions bounds the versions that allgathers take, which no call returns.
+// A round with a long call counts twice, for a repetition or a recall of its values.
+func (c *checker) countAllgatherVersions() (totalCount uint64) {
+	countsByRound := map[string]uint64{}
+	for _, call := range c.listAllgathers() {
+		if !call.hasSucceeded() {
+			totalCount += versionsPerFailedAllgather
+			continue
+		}
+		round, count := fmt.Sprintf("%q %q", call.Barrier.Name, call.Gathered), uint64(call.Barrier.Size+versionsPerRound)
+		if call.End-call.Start >= minGatheredValueTTL {
+			count *= 2
+		}
+		countsByRound[round] = max(countsByRound[round], count)
+	}
+	for _, count := range countsByRound {
+		totalCount += count
+	}
+	return totalCount
 }
 
 // mayResumeAllgather reports whether call follows a failed allgather of its session, whose round may have completed long ago.

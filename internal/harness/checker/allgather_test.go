@@ -9,12 +9,12 @@ import (
 )
 
 // recordAllgather records a call of size 2. gathered has the values separated by spaces, and is empty for a failure.
-func (s *script) recordAllgather(rank int, contribution, gathered string, version uint64) {
+func (s *script) recordAllgather(rank int, contribution, gathered string, version uint64) *Operation {
 	response := Response{Token: buildToken(version), Gathered: bytes.Fields([]byte(gathered))}
 	if gathered == "" {
 		response = NewErrorResponse(kv.ErrBarrierAborted)
 	}
-	s.recordCall(SessionID(rank), Request{Kind: KindBarrier, Barrier: Barrier{"g", rank, 2}, Contribution: []byte(contribution)}, response)
+	return s.recordCall(SessionID(rank), Request{Kind: KindBarrier, Barrier: Barrier{"g", rank, 2}, Contribution: []byte(contribution)}, response)
 }
 
 func TestAllgatherRules(t *testing.T) {
@@ -52,5 +52,19 @@ func TestAllgatherRules(t *testing.T) {
 			s.recordAllgather(1, "x", "", 0)
 			s.recordAllgather(0, "a", "a x", 1)
 		}},
+	})
+}
+
+// A round of two ranks takes the versions 2 to 5.
+func TestAllgatherExplainsOnlyItsOwnVersions(t *testing.T) {
+	prepare := func(s *script) {
+		s.recordCommit(1, "m", 1)
+		s.now += time.Millisecond
+		first := s.recordAllgather(0, "a", "a x", 4)
+		first.End = s.recordAllgather(1, "x", "a x", 4).End
+	}
+	runRuleCases(t, prepare, func(*script) {}, []ruleCase{
+		{"no gap", nil, func(s *script) { s.recordFinal(5, buildMarker("m", 1)) }},
+		{"one more version", []Rule{RuleVersionGap}, func(s *script) { s.recordFinal(6, buildMarker("m", 1)) }},
 	})
 }
