@@ -11,6 +11,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/flow"
 	"holloway.example/rootcast/internal/platform/transport"
 )
 
@@ -150,5 +151,38 @@ func TestCallerWithShortTimeoutDoesNotStarve(t *testing.T) {
 		if counts[0] < counts[1]/4 || totalCount < int(rate)*int(duration/time.Second)*9/10 {
 			t.Errorf("at a rate of %d, the callers made %v commits: expected the whole rate, and a share for the first, whose timeout is %s", rate, counts, timeout)
 		}
+	}
+}
+
+// This is an expected failure. Each member that takes commits from brokers has its own burst, and a rate allows two in all.
+func TestFollowersAdmitSeparateBurstsOfARate(t *testing.T) {
+	const rate = 100
+	w := newTestWorld(t)
+	limited := writableGrant
+	limited.Rate = rate
+	var members []*scriptedMember
+	var clients []*testClient
+	for _, name := range []string{"first", "second", "third"} {
+		member := w.startMember(name, 1)
+		member.answersCommits, member.leaderName = true, "unreachable"
+		member.setGrants(limited)
+		w.startBroker(name+"-broker", broker.Config{}, name)
+		members, clients = append(members, member), append(clients, w.dialAsUser(name+"-broker", testUser))
+	}
+	w.Run(time.Second)
+	for _, c := range clients {
+		for range rate {
+			c.send(buildWrite(kv.OperationPut, fmt.Sprint("own/", c.lastID)))
+		}
+	}
+	w.Run(8 * time.Millisecond)
+	admittedCount, burstCount := 0, flow.ComputeBurstCount(time.Second/rate)
+	for _, member := range members {
+		admittedCount += member.commitCount
+	}
+	if admittedCount <= 2*burstCount {
+		t.Errorf("only %d commits passed at once: remove the known issue, and allow two bursts in TestRateCoversEveryWritePath", admittedCount)
+	} else if admittedCount > len(members)*burstCount {
+		t.Errorf("%d commits passed at once, expected at most %d for each member", admittedCount, burstCount)
 	}
 }

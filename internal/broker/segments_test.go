@@ -69,7 +69,7 @@ func TestSegmentsInFlightGrowWhileTheParentAnswersPromptly(t *testing.T) {
 
 // The wide replies take 1.2 s on the relay's link, and the least window of 20 children takes 33 ms.
 func TestSmallRepliesPassTheWideRepliesOfAllLeaves(t *testing.T) {
-	const leafCount, maxLatency = 20, 80 * time.Millisecond
+	const leafCount, maxLatency, goalLatency = 20, 80 * time.Millisecond, 40 * time.Millisecond
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
 	var keys, values, pairs []string
@@ -91,11 +91,17 @@ func TestSmallRepliesPassTheWideRepliesOfAllLeaves(t *testing.T) {
 	for _, c := range clients {
 		c.sendRead(atLeast(0), keys...)
 	}
+	var longestLatency time.Duration
 	for slices.ContainsFunc(clients, func(c *testClient) bool { return c.frames[1] == nil }) {
 		sendTime := w.Now()
 		if other.expectValues(other.sendRead(atLeast(0), fmt.Sprint("other/", sendTime)), ""); w.Now()-sendTime > maxLatency {
 			t.Fatalf("a small read took %v, expected at most %v", w.Now()-sendTime, maxLatency)
 		}
+		longestLatency = max(longestLatency, w.Now()-sendTime)
+	}
+	// This and the other expected failures of this package are in journal/restored-test-checks.md.
+	if t.Log("the slowest small read took", longestLatency); longestLatency <= goalLatency {
+		t.Errorf("no small read took over %v: remove the known issue, and make that maxLatency", goalLatency)
 	}
 	if elapsed := w.Now() - startTime; elapsed > 1500*time.Millisecond {
 		t.Errorf("the wide reads took %v, expected at most 1.5s", elapsed)

@@ -65,6 +65,14 @@ func TestCheckpointsKeepUnchangedPartsAcrossRestart(t *testing.T) {
 	if runBytes > 2*c.checkpointLogBytes || len(names)-len(newNames) < 12 || len(names) > len(firstNames)+4 {
 		t.Fatalf("checkpoint files went from %q to %q: expected only the head and the parts with hot keys to change", firstNames, names)
 	}
+	// A rewrite of that range deletes its runs.
+	for round := 0; len(names) > len(firstNames)+2; round++ {
+		if round == 8 {
+			t.Fatalf("checkpoint files went from %q to %q, expected at most 2 more after a rewrite", firstNames, names)
+		}
+		writeCheckpoints()
+		names = sole.listCheckpointFiles()
+	}
 }
 
 // damageFile deletes a file, or inverts a byte in its middle.

@@ -45,21 +45,26 @@ func (r rateTest) runCalls(count int, call func(session *client.Session, index i
 	return errs
 }
 
-// requireSlowed checks only the least duration, which no load on the machine can lower. Each of three
-// members may admit a burst, because a relay's first commits pass a follower while it dials the leader.
-func requireSlowed(t *testing.T, name string, count, rate int, write func() error) {
+// requireSlowed checks only the least duration, which no load on the machine can lower.
+func requireSlowed(t *testing.T, name string, count, rate, burstCount int, write func() error) {
 	t.Helper()
 	start := time.Now()
 	requireNoError(t, write())
-	if elapsed, least := time.Since(start), time.Duration(count-1)*time.Second/time.Duration(rate)-4*flow.RateBurst; elapsed < least {
+	if elapsed, least := time.Since(start), time.Duration(count-1)*time.Second/time.Duration(rate)-time.Duration(burstCount)*flow.RateBurst; elapsed < least {
 		t.Errorf("%d calls of %s took %s at a rate of %d, expected at least %s", count, name, elapsed, rate, least)
 	}
 }
 
 func TestRateCoversEveryWritePath(t *testing.T) {
-	const count, rate = 90, 100
+	const firstCount, count, rate = 90, 60, 100
 	r := startRateTest(t, layout{memberCount: 3, brokerCount: 4, fanout: 2})
 	r.runAdminCommand(0, "grant", secondUser, "job/1/", "--rate", fmt.Sprint(rate))
+	// Each of three members may admit a burst, because a relay's first commits pass a follower while it dials the leader.
+	requireSlowed(t, "the first put", firstCount, rate, 4, func() error {
+		return errors.Join(r.runCalls(firstCount, func(session *client.Session, index int) error {
+			return getError(session.Put(r.Ctx, fmt.Sprint("job/1/first", index), nil))
+		})...)
+	})
 	for _, test := range []struct {
 		name string
 		call func(session *client.Session, key string, index int) error
@@ -79,13 +84,13 @@ func TestRateCoversEveryWritePath(t *testing.T) {
 			return getError(session.Allgather(r.Ctx, "job/1/allgather", index, count, []byte("address")))
 		}},
 	} {
-		requireSlowed(t, test.name, count, rate, func() error {
+		requireSlowed(t, test.name, count, rate, 2, func() error {
 			return errors.Join(r.runCalls(count, func(session *client.Session, index int) error {
 				return test.call(session, fmt.Sprint("job/1/", test.name, index), index)
 			})...)
 		})
 	}
-	requireSlowed(t, "Pipeline", count, rate, func() error {
+	requireSlowed(t, "Pipeline", count, rate, 2, func() error {
 		pipeline, err := client.NewPipeline()
 		requireNoError(t, err)
 		defer pipeline.Close()

@@ -208,7 +208,7 @@ func runUserProgram(t *testing.T, endpoint string) {
 	redisClient := redis.NewClient(&redis.Options{Network: "unix", Addr: resp.DeriveSocketPath(endpoint)})
 	checkGoCalls(ctx, t, session)
 	checkRedisCommands(ctx, t, redisClient)
-	requireSlowed(t, "a Redis pipeline", ownRate, ownRate, func() error {
+	requireSlowed(t, "a Redis pipeline", ownRate, ownRate, 4, func() error {
 		return getError(redisClient.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
 			for index := range ownRate {
 				pipeline.Set(ctx, "own/pipelined", index, 0)

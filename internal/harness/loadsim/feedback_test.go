@@ -62,12 +62,16 @@ func TestFollowersCatchUpWithSpareBandwidth(t *testing.T) {
 			for _, n := range r.Members {
 				n.Machine.BytesPerSecond = leader.Machine.BytesPerSecond
 			}
-			r.healthy = r.measureMedianPeriod("limited")
+			unlimited, limited := r.healthy, r.measureMedianPeriod("limited")
 			r.pauseNodes(pause, r.listMinority()...)
 			// The paused followers lack half of the leader's output.
 			r.expectCatchUp(time.Duration(float64(pause/2) / (factor - 1) / minUtilization))
 			r.Run(time.Second)
-			r.expectLatency("recovered", 1.5)
+			recovered := r.measurePeriod("recovered", measuredTime)
+			for _, r.healthy = range []latencies{unlimited, limited} {
+				r.expectAtMost("recovered", recovered, 1.5)
+			}
+			r.healthy = limited
 			r.expectAtMost("later", r.measureMedianPeriod("later"), 1.2)
 			r.expectNoElection()
 		})

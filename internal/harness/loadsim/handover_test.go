@@ -131,3 +131,17 @@ func TestFullLinksCauseAtMostOneHandover(t *testing.T) {
 		t.Errorf("the leader changed %d times, expected at most 1", count)
 	}
 }
+
+// This is an expected failure. A handover among three members needs both followers' complaints, and the prompt one has no eligible voter to compare the leader with.
+func TestSlowLeaderOfThreeStaysBesideALaggingFollower(t *testing.T) {
+	scale := Small
+	scale.MemberCount = 3
+	r := startScaledRun(t, *firstSeed, scale)
+	leader := r.FindLeader()
+	r.ListFollowers()[0].Replica.Subscribe(slowBuilder{r.Cluster})
+	r.Run(time.Second)
+	Slowdowns["delay"](r.Cluster, leader)
+	if r.RunUntil(recoveryTime, func() bool { return !leader.Health.IsLeader }) {
+		t.Error("the leader handed over: remove the known issue, and run TestNoSuccessorLagsInApply with three members too")
+	}
+}
