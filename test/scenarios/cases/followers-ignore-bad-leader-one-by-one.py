@@ -10,7 +10,7 @@ import time
 
 from launcher import wait_until
 from lib.scenario import abort_scenario, check_condition, exit_with_result, wait_for_exit
-from lib.switch import SwitchedDeployment, run_ip
+from lib.switch import SwitchedDeployment, create_switch, run_ip
 
 MEMBER_COUNT, RECOVERY_TIMEOUT_SECONDS = 5, 10
 
@@ -26,17 +26,7 @@ def get_leader_name() -> str:
     return re.findall(r'msg="leader changed" .*?leader=(\S+)', "\n".join(cluster.read_log(cluster.members[1])))[-1]
 
 
-# Without segmentation offload, the port applies its MTU to each packet, as a physical switch does.
-run_ip("netns add kv1")
-run_ip("link add switch gso_max_segs 1 type bridge")
-run_ip(
-    "link add port mtu 9000 gso_max_segs 1 master switch up type veth peer name inner mtu 9000 gso_max_segs 1 netns kv1"
-)
-run_ip("link set switch mtu 8000")  # An explicit MTU no longer follows that of the ports.
-run_ip("link set switch mtu 9000 up")
-run_ip("address add 10.1.1.1/24 dev switch")
-run_ip("-n kv1 address add 10.1.1.2/24 dev inner")
-run_ip("-n kv1 link set inner up")
+create_switch()
 with SwitchedDeployment(*(f"kv{number}" for number in range(1, MEMBER_COUNT + 1))) as cluster:
     cluster.start_store()
     if cluster.run_admin("member", "transfer-leader", "kv1")[0] or not wait_until(

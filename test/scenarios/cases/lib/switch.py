@@ -11,6 +11,22 @@ def run_ip(arguments: str) -> None:
     subprocess.run(["ip", *arguments.split()], check=True)
 
 
+def create_switch() -> None:
+    """Create the network of a SwitchedDeployment, with an MTU of 9,000 bytes."""
+    # Without segmentation offload, the port applies its MTU to each packet, as a physical switch does.
+    run_ip("netns add kv1")
+    run_ip("link add switch gso_max_segs 1 type bridge")
+    run_ip(
+        "link add port mtu 9000 gso_max_segs 1 master switch up "
+        "type veth peer name inner mtu 9000 gso_max_segs 1 netns kv1"
+    )
+    run_ip("link set switch mtu 8000")  # An explicit MTU no longer follows that of the ports.
+    run_ip("link set switch mtu 9000 up")
+    run_ip("address add 10.1.1.1/24 dev switch")
+    run_ip("-n kv1 address add 10.1.1.2/24 dev inner")
+    run_ip("-n kv1 link set inner up")
+
+
 class SwitchedDeployment(Deployment):
     """kv1 has its own network namespace, behind the bridge port "port". The other nodes use the bridge's address."""
 
