@@ -41,6 +41,41 @@ So no success within 256 ms is required any more, and a success of each method i
 
 Those successes could precede every cancellation: a planted refusal of all streamed commits after the first canceled one passed. Each method must now succeed again after the load, which that bug fails.
 
+## Bounds that release 0.9.0 loosened
+
+None had been restored before release 0.10.0. A model ran each earlier bound on that release's code. An *expected failure* stands beside today's assertion, runs in simulated time, and fails once the earlier bound holds.
+
+| Test | The earlier bound | Now |
+|---|---|---|
+| `TestFollowersCatchUpWithSpareBandwidth` | 1.5 times the p99 of an unlimited link. It held in seeds 1 to 8 | **Restored,** beside the bounds of the limited link. It is within the noise: one seed passed by 0.1 ms, so any change of the traffic can fail it |
+| `TestRateCoversEveryWritePath` | 60 calls with two bursts. The first puts failed it in 7 of 10 runs, and no other path did | **Restored** for all six paths, once the relays have dialed the leader; 20 of 20 runs passed. The first puts keep four bursts, and so does the Redis pipeline of `runUserProgram`. **Expected failure:** `TestFollowersAdmitSeparateBurstsOfARate` |
+| `TestSmallRepliesPassTheWideRepliesOfAllLeaves` | 40 ms. It takes 65 | **Expected failure.** The smaller window that met it [slowed a start on 12,100 brokers](wide-reads.md#the-least-limit-decides-the-rate-on-a-noisy-network) |
+| `TestLeafOfALargeClusterRarelyDialsMembersInAnOutage` | 8 dials a minute. It makes 30 | **Expected failure.** With one dial in a pass, leaves [missed the majority for 35 s](promise-check-0.9.0-wide-reads.md#finds) |
+| `TestCheckpointsKeepUnchangedPartsAcrossRestart` | 2 more files. It has 4 | **Restored** for the time after a rewrite. For the earlier moment it was wrong |
+| The rejoin model's liveness | No recovery awaits a spare. The random search fails it | Wrong |
+| `version-gap` | It had no allgathers | **Tightened** |
+| The two allowances for `Lock` | None | Unchanged |
+
+- **Checkpoint files.** The bound dates from when a changed range was one file. Now each checkpoint adds a run to it, until `needsRewrite` merges them, so four checkpoints may add four files.
+  The bound detected files that are never deleted. The test now continues, and requires it within 16 more checkpoints.
+- **The rejoin model.** With one damaged and one rebooted disk of three, the voters cannot tell whether they have promoted the spare. The earlier rule required them to serve without it.
+  `TestModelNeedsSpareBesideTwoBadDisks` runs a machine that does so, as `ignoresLearners`, and it loses an acknowledged entry. No release had the earlier rule. All other states must still serve.
+- **`version-gap`.** A round of three excused 18 versions. It now excuses its exact 5, or 10 if a call lasted the 0.5 s after which a value can expire. A failed call excuses 4 in place of 6.
+  3,200 schedules passed, 12 of them with no version to spare. `TestAllgatherExplainsOnlyItsOwnVersions` detects one skipped version. The excuses of all calls still form one sum.
+- **`Lock`.** Both allowances came with the first history that had `Lock`, and the only later change made one stricter. `ErrLeaseUnconfirmed` is the documented result of a TTL without a renewal, which the faults cause.
+  A client that never renews is left to the fault runner's `--leases`. A failed `Lock` may have put and deleted its key, and a failed `Unlock` may have been repeated.
+
+## Failures outside CI in release 0.9.0
+
+| Failure | On the code of release 0.10.0 |
+|---|---|
+| `TestSchedulesWithBursts`, seed 1661 | It passes. Of seeds 0 to 1,999, three others fail, [for the same reason](bugs/simulated-burst-outlasts-healing.md#at-release-0100), with a correct error |
+| `TestRelaysSettleAfterASlowdownOfABusyFollower`, seed 5 | Fixed by [stripes](striped-fetches.md). Seeds 1 to 8 make at most one move, where that seed made 81 |
+| A handover during a catch-up, with three members | No election in seeds 1 to 3. Two missed the restored bound by up to 1 ms, and met it after unrelated changes. A period without any pause had 31.7 ms against a bound of 28.2, so that is noise |
+| `TestRandomReadsEqualTheTree` is marginal | No longer: the worst of its 54 seeds answers 1,109 reads, and 750 are required |
+| `test_polled_watch_completes_batch` | **Not reproduced** in 20 runs on a loaded machine, of which the slowest took 3.9 s. The cause is unknown |
+| "The members did not start" | **Not reproduced** in 60 such starts on one core, in part beside eight busy loops. The scenarios also print that if `member transfer-leader` fails, as it does when its target lags for 3 s. That is a guess |
+
 ## Open findings
 
 - **A forced sole voter can end without a leader** (seed 30 of `TestMembershipChanges` at release 0.6.0). Its log ends with a promotion that nobody knows to be committed. The learner joins the new store and discards its log, the promotion is applied, and two voters of which one is empty cannot recover. No commit is lost. The command's timeout tells the operator to repeat it, which works, so the simulated operator repeats it once, in this state only. A fix would have to make learners founders of the new store. It was not tried.

@@ -39,4 +39,7 @@ Other work ran on those cores at a lower priority. Figures are completed reads a
 - Without the limit, about half of a relay's time went to handshakes. Dialing a stalled standby link less often each time changed that little.
 - At 110,000 reads a second, three runs of each build completed the offered rate, with 5,000 to 12,000 failed calls. One earlier run of the old build collapsed, and so did one of the new at 100,000.
 
-Left to try: a higher CPU weight for relays, and a limit in the generator for each broker in place of one for all.
+A nice value 15 below the leaves' gave the relays 91,000, 68,000 and 34,000 reads a second, against 29,000, 42,000 and 30,000 in alternating runs. The generator had two cores, and the machine a load average of up to 200.
+So priority helps, but did not reach the scenario's bound reliably. It was not built in: an unprivileged broker cannot raise its own, and leaves that lowered theirs would yield to their machine's jobs.
+
+Left to try: a limit in the generator for each broker in place of one for all. That would change the test's load, and not the store.

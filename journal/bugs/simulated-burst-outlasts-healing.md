@@ -20,3 +20,10 @@ Seed 1661 has the same cause. A burst began 0.4 s before the healing. The schedu
 Three healed commits timed out after 2 s, and their retries were below the horizon. The seed passes if the least window is 32 from the healing on. It also passes with a longer first attempt, so no commit or reply was lost.
 
 The test is unchanged. A replacement would have to accept a first attempt of over 2 s behind a burst, and only that limit detects a late reply to a queued commit.
+
+## At release 0.10.0
+
+Seed 1661 passes. Of 0 to 1,999, seeds 212, 1393 and 1527 fail, and 36 did a few commits earlier. Each failed commit began within 0.4 s of the healing, while a burst from before it overran the 32 records.
+In each trace a hedged attempt ended as unknown, and the final error says that the commit is below the horizon. That is correct, and the default window lasts 52 s at the peak rate.
+
+A broker could do better: if the hedge's reply is below the horizon too, neither call has applied the commit. It waits for the hedge only after a refusal. That was not changed, and neither was the test.
