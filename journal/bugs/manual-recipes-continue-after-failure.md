@@ -8,7 +8,7 @@
 
 | Recipe | What CI runs |
 |---|---|
-| command-line.md: the worker loop | Its text, with a fault at each command: `TestManualWorkerLoopSurvivesFaults` |
+| command-line.md: the worker loop | Its text, with a fault at each command: `TestManualWorkerLoopSurvivesFaults`. With a [late write](queue-loop-skips-job-after-late-move.md) too |
 | command-line.md: the session file's exchange; export and import | Their text, with a failed first step, in this scenario |
 | python.md: the asyncio scheduler | Its text, with a lost lock and with cancellations, in this scenario |
 | queues.md: the claim and the lock | Not their text, which is a fragment. examples/scheduler has both, and `TestExamplesSchedulerSurvivesKills` and `TestExamplesSchedulerFencesPausedProcesses` run it under faults |

@@ -1,8 +1,8 @@
 # The manual's worker loop skipped a job after a late move
 
-- **Found by:** a model testing release 0.10.0.
-- **Symptom:** the move of a finished job exited with 3 in a partition. It applied after the restarted loop had claimed the next job, which went to `jobs/done/` without having run.
-- **Cause:** that move has no condition, and takes whichever job the worker has when it applies.
-- **Frequency:** it needs the old connection's bytes to arrive late, which a proxy arranges. With real packet loss, a move applied late in 1 of 12 partitions, and 32 runs of the loop skipped no job.
-- **Fix:** none yet.
-- **Test:** the scenario `queue-loop-skips-job-after-late-move`.
+- **Found by:** a model testing release 0.10.0, with a proxy that delayed the bytes of a broker's old connection.
+- **Symptom:** a job was filed as done without having run, and the loop exited with 0.
+- **Cause:** the move that filed a job named only the worker's prefix. It had an unknown outcome, and applied after the restarted loop had claimed the next job.
+- **Fix:** the loop puts the result and deletes the claim, each by the job's key. examples/scheduler was not affected: each process has a new prefix, and exits at an error.
+- **Cost:** one more commit for each job. A job that runs twice can be filed under both results.
+- **Test:** the scenario of this name, and `TestManualWorkerLoopSurvivesFaults`.
