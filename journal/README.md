@@ -180,7 +180,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Checks that earlier fixes had removed](restored-test-checks.md)
 - [Checks of the promise audit that could not fail](tests-that-could-not-fail.md)
 - [Three known issues that are limits](inherent-limits.md)
-- [Suspected bugs and recorded problems without a script](leads.md)
+- [Suspected bugs and recorded problems without a script](leads.md), and the verdicts on those about [recovery](leads-recovery.md), [members](leads-members.md), [brokers](leads-brokers.md), [users](leads-users.md) and [clients](leads-clients.md)
 - [Promise check of 0.9.0: operations](promise-check-0.9.0-operations.md)
 - [Promise check of 0.9.0: the job start and the clients](promise-check-0.9.0-job-start.md)
 - [Promise check of 0.9.0: the late changes](promise-check-0.9.0-late-changes.md)

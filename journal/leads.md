@@ -123,27 +123,19 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 ## Open leads of release 0.9.0
 
 - With the leader's output at 300 kB/s, commits of 1 MB on half the brokers timed out in 4 of 4 runs, against 1 of 4 with 0.8.0. The cause was not traced.
-- One run of the slow-link scenarios ended with "the members did not start", and 80 further starts did not repeat it.
-- `test_polled_watch_completes_batch` failed once on a busy machine, and its message was not kept. It passed beside 8, 24 and 56 busy loops on two cores, and in 24 runs with
-  random pauses of the nodes. Batches also completed with link delays above the poll's timeout, and with a paused follower. At 56 loops it took 127 s for two deadlines of 60 s and its commits, so the deadline is the first suspect.
-  It passed in the previous full run, and in five concurrent runs afterwards. It starts no PMIx helper, so it does not reach the skipped scan of `/proc`. The cause is unknown, and the script is unchanged.
-- Under the default limit, a heavy user's single caller with a timeout of 30 ms, on a broker of its own, sometimes falls from 650 commits a second to 9. [The check of rates](promise-check-0.9.0-clients-and-rates.md) saw that in 1 of 8 periods.
+- Two tests [failed once each](restored-test-checks.md), and their causes are unknown.
+- Under the default limit, a heavy user's single caller with a timeout of 30 ms, on a broker of its own, sometimes falls from 650 commits a second to 9. [The check of rates](promise-check-0.9.0-clients-and-rates.md) saw that in 1 of 8 periods. Its probable cause [is fixed](bugs/serial-caller-starves-under-rate.md).
 
 ## Open leads of release 0.10.0
 
-Models listed these while they tested the release's fixes. They come from reading, unless they say otherwise.
+Models listed these while they tested the release's fixes. They come from reading, unless they say otherwise. The README has the bugs that a test shows.
+The leads of release 0.9.0, and most of these, have verdicts by area: [recovery](leads-recovery.md), [members](leads-members.md), [brokers](leads-brokers.md), [users](leads-users.md) and [clients](leads-clients.md).
 
 **Loss or wrong answers**
 
 - Garbled last frames on a majority still look like a power loss, unless [one bit or the padding](recovery-evidence.md) is wrong.
-- A received checkpoint that does not fit beside the state is installed without the comparison of timelines. `force-recover` misses a conflict whose index is compacted (seen in a simulated cluster): it accepts beside the running holder, whose log stays in quarantine.
-- A member with a corrupt checkpoint [retains its files](bugs/corrupt-learner-deletes-last-copy.md) beside a recovered majority that lacks its commit, but halts nothing (seen in a simulated cluster).
-- `force-recover` can run beside a serving majority if a former voter's name is being added again (seen in its enumeration; also in 0.9.0).
 - Members of 0.9.0 ignore a halt, so during an upgrade `force-recover` may refuse because they have a leader.
 - Commits between a divergence and the next comparison of digests are acknowledged.
-- A mistakenly bootstrapped sole voter that the live voters cannot reach still [executes a scheduler's commands](bugs/job-end-reaches-stray-sole-voter.md).
-- Below feature level 8, and with clients of 0.9.0, [a read-only grant](bugs/read-only-grant-gives-lock-two-holders.md) can still let a lock's holders overlap.
-- A prefix's next user may briefly see the previous user's waits on a lagging broker.
 
 **Availability**
 
@@ -152,16 +144,11 @@ Models listed these while they tested the release's fixes. They come from readin
 - A lease of 5 s ended once beside commits of 99,000 prefix deletions, and once in a mixed load with kills under 1 GiB (seen).
 - One commit with 32 MiB of [conditions on absent keys](bugs/absent-key-conditions-undercounted.md) can hold the members for about 2 s. Under 1 GiB and load, a restarted member was still unreachable after 5 to 10 s (seen twice).
 - Log time continues while a member's commits [wait for memory](../docs/memory.md#near-the-limit), so a lease can expire then.
-- `revoke_lease(id)` ends a lock's waiter only at its next renewal.
-- `member remove NEW`, meant to withdraw a replacement, removes a voter if the leader has just completed that. A replacement that was refused for memory stays recorded, so the leader completes it later.
 - Below feature level 8, a leader remembers the old voter of a withdrawn replacement. If that voter fails later beside a spare, it is removed, and does not become a spare.
-- A `member replace` that the leader refuses still lists its learner as a voter, so `force-recover` then needs that machine too (seen). `restore` ignores `--timeout` while its pipe stalls (seen).
-- A path check repeats the first fetch that failed. If its version expires, no other parent may pass until the symptoms cease.
-- With a follower of 0.9.0, a leader whose port drops large packets stays, and puts fail while the fault lasts (seen).
 - A leaf whose relays stay cut off, and whose links to the members were lost, can need 18 s to find the majority among 12,100 leaves.
-- 20,000 watches that paused for 100 s all resumed beyond their user's share (seen), although a simulated one counts as new after a minute. `selectExcessHolder` has only a scenario.
-- A shared feed stays charged to the user who opened it. The number of deduplication records, reads at a parent, and adopted pins are not divided by user.
-- A log message of PMIx during the helper's start disables it (seen with a relocated library). A rate can make a launcher's keys miss the 2 s before Slurm's SIGSTOP.
+- The installation of a checkpoint deletes the previous one before its last acknowledgment, which for tens of GiB can outlast the leader's timeout.
+- A shared feed stays charged to the user who opened it. Reads at a parent and the number of adopted pins are not divided by user. At the limit of open rounds, the owner with the most can [lose its own withdrawal](bugs/one-user-evicts-withdrawal-of-another.md).
+- A rate can make a launcher's keys miss the 2 s before Slurm's SIGSTOP.
 - Refused costly commits have no queue, and all users with full access share one backlog.
 - A voter whose link is slower than the log falls behind again after its checkpoint. A shortage of memory still aborts a backup.
 - `recovery-deletes-last-copy-of-commit` once took 17 s under load, as if refused, and not again in 166 runs. `force-recover` at once after two lost disks was refused, because the old leader had not stepped down (seen once).
@@ -231,7 +218,7 @@ Models listed these while they tested the release's fixes. They come from readin
 | 5. A loss changes the store ID | It does within the fault model, as consistency.md now says in both places. Without evidence, no program can tell a rollback from a power loss |
 | 6. A barrier's name is reusable | consistency.md now names Redis's `ID`, without which a resend cannot be recognized |
 | 7. A lock's retryable timeout stops the lease's renewal | [Fixed in the clients](abandoned-contenders.md) |
-| 8. An outage does not count against a TTL | [Fixed](bugs/stalled-disks-expire-leases.md) for a stall of the log. **Open** for a wait for memory, which client.md now names |
+| 8. An outage does not count against a TTL | Fixed for [a stall of the log](bugs/stalled-disks-expire-leases.md), and for [a wait for memory](bugs/stalled-apply-expires-leases.md) |
 | 9. Addresses in certificates | None: handshakes ignore the address, and a restore reads it as a record of the machine. configuration.md says both |
 | 10. No version recurs | That needs a correct clock, as consistency.md now says too |
 | 11. The memory for 200M keys | None: 64 GiB is the least, and the rule's 86 GiB, rounded to 96, leaves room to grow. memory.md and scale.md say so |
@@ -277,9 +264,8 @@ Models listed these while they tested the release's fixes. They come from readin
 | In C, `lock` after `close_client` reports an unconfirmed lease | None: it reports the closed client (`test_closed_client_ends_waits`) |
 | A contender stays under `lease run`, or after asyncio's `__aexit__` | [Fixed](abandoned-contenders.md) |
 | Fortran's `wrap_text`; a plain read of `preferred_index`; `CLOCK_MONOTONIC` | Read: each was fixed earlier |
-| PyTorch's `multi_set` raises `ValueError`; `add` with blanks | Open. The first is confirmed by reading |
-| An unpolled `Pipeline` holds input memory | Not tried. It should no longer delay a Go client's renewals |
-| Outcomes that are keyed by thread; `readGatheredValues`; a pin of 14 s | Not examined |
+| PyTorch's `multi_set` raises `ValueError`; `add` with blanks | [Fixed](bugs/torch-add-refuses-padded-value.md) |
+| An unpolled `Pipeline`; outcomes that are keyed by thread; `readGatheredValues`; a pin of 14 s | See [leads-clients.md](leads-clients.md) |
 | A cap on the timeout of a renewal's attempt | Rejected: it would stop renewals on a link that is slower than the cap |
 
 ## The regression scripts of 0.4.0, on 0.9.0
