@@ -1,0 +1,28 @@
+// Its lock call fails under the lease of ROOTCAST_LEASE. It then polls that lease, or with an argument sleeps, until SIGTERM.
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+#include "rootcast.h"
+
+static void exit_program(int number) { exit(0); }
+
+int main(int argc, char **argv) {
+  rootcast_client *client;
+  rootcast_lease *lease;
+  rootcast_token token;
+  rootcast_held_lock lock;
+  if (rootcast_dial(NULL, NULL, &client) || rootcast_parse_token(getenv("ROOTCAST_LEASE"), &token)) return 2;
+  rootcast_session *session = rootcast_new_session(client);
+  if (rootcast_resume_lease(session, token.version, NULL, &lease)) return 2;
+  signal(SIGTERM, exit_program);
+  rootcast_options options = {.timeout_ms = 3000};
+  if (!rootcast_is_retryable(rootcast_lock(session, rootcast_wrap_string("job/1/lock"), lease, &options, &lock))) return 2;
+  puts("failed");
+  fflush(stdout);
+  while (rootcast_check_lease(lease) == ROOTCAST_OK) {
+    if (argc > 1) pause();
+  }
+  return 2;
+}
