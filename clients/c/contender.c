@@ -232,10 +232,19 @@ void drain_all_contenders(void) {
   }
 }
 
-// Is async-signal-safe, and ends no call.
+// Blocks on no lock, and ends no call. If a signal handler has interrupted the holder of state_mutex, no deletion can proceed.
 static void wait_for_exit_timeout(void) {
   if (exit_timeout_process != getpid()) return;
-  for (int64_t start_time = read_clock(); read_clock() - start_time < exit_timeout;) poll(NULL, 0, DRAIN_POLL_MS);
+  int64_t start_time = read_clock(), unlocked_time = start_time;
+  for (int64_t now = start_time; now - start_time < exit_timeout; now = read_clock()) {
+    if (pthread_mutex_trylock(&state_mutex) == 0) {
+      pthread_mutex_unlock(&state_mutex);
+      unlocked_time = now;
+    } else if (now - unlocked_time >= MIN_LOCK_DRAIN_TIMEOUT) {
+      return;
+    }
+    poll(NULL, 0, DRAIN_POLL_MS);
+  }
 }
 
 void await_removals(void) {

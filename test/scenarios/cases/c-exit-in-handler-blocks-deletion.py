@@ -37,5 +37,6 @@ with Cluster("--members", "1", "--brokers", "1") as cluster:
     start_time = time.monotonic()
     assert all(waiter.wait(60) == 0 for waiter in waiters)
     seconds, key_count = time.monotonic() - start_time, count_contenders()
+    assert seconds < 25, f"the exits took {seconds:.0f} s, and so waited for their timeout of 30 s"
     check_condition(key_count == 0, f"the exits took {seconds:.0f} s, and left {key_count} contenders")
 exit_with_result(f"the exits took {seconds:.0f} s, and left no contender")
