@@ -152,7 +152,7 @@ func serveMember(ctx context.Context, options MemberOptions, settings *memberSet
 	governor.SetHistory(replica.History())
 	raftLoop.SetWaitMode(transport.WaitPoll)
 	servers := new(server.Group)
-	frontendRoutes, err := startFrontends(replica, server.Options{Group: servers, AnnounceInterval: options.AnnounceInterval})
+	frontendRoutes, err := startFrontends(replica, governor.GetLimit().Bytes, server.Options{Group: servers, AnnounceInterval: options.AnnounceInterval})
 	for _, route := range frontendRoutes {
 		defer route.Loop.Close()
 	}
@@ -217,10 +217,12 @@ func (o *MemberOptions) reload(rosters *rosterKeeper, replica *member.Replica) (
 }
 
 // startFrontends also returns the started frontends if it fails.
-func startFrontends(replica *member.Replica, options server.Options) ([]transport.Route, error) {
-	routes := make([]transport.Route, min(maxFrontendCount, max(1, runtime.GOMAXPROCS(0)/cpusPerFrontend)))
+func startFrontends(replica *member.Replica, limitBytes uint64, options server.Options) ([]transport.Route, error) {
+	limits := memory.PlanServing(limitBytes, min(maxFrontendCount, max(1, runtime.GOMAXPROCS(0)/cpusPerFrontend)))
+	options.PendingBytes = min(limits.PendingBytes, server.DefaultPendingBytes)
+	routes := make([]transport.Route, limits.LoopCount)
 	for index := range routes {
-		loop, err := transport.NewLoop(nil, transport.DefaultLimits())
+		loop, err := transport.NewLoop(nil, transport.DefaultLimits().WithInputBudget(limits.InputBytes))
 		if err != nil {
 			return routes[:index], err
 		}

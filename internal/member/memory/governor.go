@@ -181,7 +181,11 @@ func (g *Governor) limitHeap(current *assessment) {
 		excessBytes = max(excessBytes, current.heapBytes-min(2*readLiveHeapBytes(), current.heapBytes))
 	}
 	heapBytes := current.heapBytes - min(excessBytes, current.heapBytes*3/4)
-	// The runtime's limit is soft, and large objects fragment its address space.
+	// The runtime's limit is soft, and large objects fragment its address space. An rlimit counts all of that, which large commits
+	// raise to 1.7 times the heap's peak. So the limit is then halved, but stays a quarter above the live heap.
+	if current.selected.isRlimit && g.history.Load() != nil {
+		heapBytes = min(heapBytes, max(current.heapBytes/2, readLiveHeapBytes()*5/3))
+	}
 	debug.SetMemoryLimit(int64(min(heapBytes*3/4, g.maxHeapBytes)))
 }
 

@@ -50,6 +50,12 @@ func LeafLimits() Limits {
 	return limits
 }
 
+// WithInputBudget returns l with at most byteCount for partly received frames. One more frame of any size is always received.
+func (l Limits) WithInputBudget(byteCount int) Limits {
+	l.inputBudgetBytes = min(l.inputBudgetBytes, byteCount)
+	return l
+}
+
 // SetLimits replaces the loop's limits. What exceeds a lower one stays until it next grows. Call it on the loop.
 func (l *Loop) SetLimits(limits Limits) {
 	l.limits, l.inputBudget.limitBytes = limits, limits.inputBudgetBytes

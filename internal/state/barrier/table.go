@@ -167,6 +167,9 @@ func (t *Table) unindexRound(old Round) {
 	t.checksum -= old.computeChecksum()
 }
 
+// SetOutcomeBytes replaces Limits.OutcomeBytes. The next outcome evicts those beyond it.
+func (t *Table) SetOutcomeBytes(maxBytes uint64) { t.limits.OutcomeBytes = maxBytes }
+
 // recordOutcome gives ended the next sequence number, and evicts the oldest outcomes past the limits.
 func (t *Table) recordOutcome(context replicated.Context, ended outcome) {
 	t.sequence++

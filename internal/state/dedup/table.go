@@ -289,6 +289,9 @@ func (t *Table) evictSegments(addedBytes uint64) {
 	}
 }
 
+// SetRecordBytes replaces Limits.RecordBytes. The next record evicts those beyond it.
+func (t *Table) SetRecordBytes(maxBytes uint64) { t.limits.RecordBytes = maxBytes }
+
 // ScaleLimits sets the log time of the next records, and the limits for the records within RetentionTime of it.
 func (t *Table) ScaleLimits(logTime time.Duration, scaled Limits) {
 	t.logTime, t.scaledLimits = logTime, scaled

@@ -15,6 +15,13 @@ const (
 	maxLimitScale       = 16
 )
 
+// From LevelIntegrity on, the deduplication records and the outcomes take at most these parts of the memory limit, which counts as at least
+// minTableMemoryBytes. That lowers the default limits below 4 GiB, where the heap needs the room for large commits.
+const (
+	commitRecordDivisor, outcomeDivisor = 32, 64
+	minTableMemoryBytes                 = 1 << 30
+)
+
 // Limits bounds the replicated state, and is itself replicated. A zero field
 // selects the default.
 type Limits struct {
@@ -58,6 +65,20 @@ func (m *Machine) scaleLimit(limit uint64) uint64 {
 	return limit * steps / stepCount
 }
 
+// capTableBytes returns limitBytes, or 1/divisor of the store's memory limit if that applies and is less.
+func (m *Machine) capTableBytes(limitBytes, divisor uint64) uint64 {
+	if m.level < LevelIntegrity || !m.keys.MemoryLimit.IsSet() {
+		return limitBytes
+	}
+	return min(limitBytes, max(m.keys.MemoryLimit.Bytes, minTableMemoryBytes)/divisor)
+}
+
+// capTables precedes each entry, so that an imported machine has the same limits as one that has applied the log.
+func (m *Machine) capTables() {
+	m.commits.SetRecordBytes(m.capTableBytes(m.limits.CommitRecordBytes, commitRecordDivisor))
+	m.barriers.SetOutcomeBytes(m.capTableBytes(m.limits.OutcomeBytes, outcomeDivisor))
+}
+
 func (m *Machine) setLeaseLimits() {
 	m.leases.SetLimits(lease.Limits{
 		LeaseCount: m.scaleLimit(m.limits.LeaseCount), LeasedKeyBytes: m.scaleLimit(m.limits.LeasedKeyBytes), Memory: m.keys.MemoryLimit,
@@ -80,5 +101,6 @@ func (l *Limits) Code(c *wire.Codec) {
 // scaleCommitTable passes the table the log time and the limits for the next entry.
 func (m *Machine) scaleCommitTable() {
 	m.commits.HasArchive = m.level >= LevelIntegrity
-	m.commits.ScaleLimits(m.logTime, dedup.Limits{RecordCount: m.scaleLimit(m.limits.CommitRecordCount), RecordBytes: m.scaleLimit(m.limits.CommitRecordBytes)})
+	recordBytes := m.capTableBytes(m.scaleLimit(m.limits.CommitRecordBytes), commitRecordDivisor)
+	m.commits.ScaleLimits(m.logTime, dedup.Limits{RecordCount: m.scaleLimit(m.limits.CommitRecordCount), RecordBytes: recordBytes})
 }

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,4 +83,36 @@ func TestPolicyLimitFollowsTheMemory(t *testing.T) {
 	d.setMemoryBytes(unscaledMemoryBytes)
 	requireEqual(t, "jobs past a lower limit", countJobs(3), 0)
 	requireEqual(t, "end of a job past it", d.applyJobEnd(buildPrefix(1, 0)), kv.CodeOK)
+}
+
+func TestTablesShrinkWithTheMemoryFromLevelIntegrity(t *testing.T) {
+	const copyCount, roundCount = 2500, 20_000 // about 40 MiB of replies, and 20 MiB of outcomes
+	name := strings.Repeat("n", 1000)
+	for _, variant := range []struct {
+		level       FeatureLevel
+		memoryBytes uint64
+		isCapped    bool
+	}{{LevelIntegrity, 1 << 30, true}, {LevelIntegrity, 4 << 30, false}, {LevelCapacity, 1 << 30, false}} {
+		var digests [2]Digest
+		for index := range digests {
+			d := newDriverAtLevel(variant.level)
+			d.setMemoryBytes(variant.memoryBytes)
+			d.commitOperations(repeatOperation(buildPut("a/"+name, ""), 16)...)
+			for range copyCount {
+				d.commitOperations(kv.Operation{Kind: kv.OperationCopyOverwriting, Key: "a/", Value: []byte("b/"), Delta: kv.AllKeys})
+			}
+			for round := range roundCount {
+				d.sendArrival(fmt.Sprint(name, round), d.readRound(fmt.Sprint(name, round)), 1, 0)
+				if index == 1 && round == roundCount*9/10 {
+					d.Machine = restoreState(t, d.State())
+				}
+			}
+			d.commitOperations(buildPut("k", ""))
+			digests[index] = d.State().Digest
+			subject := fmt.Sprintf(" of %+v", variant)
+			requireEqual(t, "cap on the replies"+subject, d.commits.GetUsage().RecordBytes <= 32<<20, variant.isCapped)
+			requireEqual(t, "cap on the outcomes"+subject, d.barriers.GetSummary().Horizon > 0, variant.isCapped)
+		}
+		requireEqual(t, "digest after a restart", digests[1], digests[0])
+	}
 }

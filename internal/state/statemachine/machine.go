@@ -114,6 +114,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 		return
 	}
 	m.index, m.entryCost, m.releasedBytes = index, txn.Cost{}, 0
+	m.capTables()
 	if len(data) == 0 {
 		m.leases.ExtendAll(m.logTime)
 		m.staged = stagedBatch{}
