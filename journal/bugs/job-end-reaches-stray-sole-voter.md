@@ -5,7 +5,7 @@
 - **Symptom.** `job end`, with the file of all three members, exits with 0 and prints a token of kv1's store. The job's keys and grant stay in the live store.
 - **Cause.** `Client.buildCondition` sends only a least generation, which the newer store meets. Unlike a broker, the client does not require that store to have most of the members that it knows.
 - **Fix.** The live voters dial kv1. While most voters of another store list it, a bootstrapped sole voter refuses backups and all requests to the leader, so the client turns to the next member.
-- **Second fix,** for a stray voter that the live ones cannot reach. A client that knows several voters sends `NeedsSeveralVoters` with policy requests and backups, and a store that was bootstrapped with one voter and never changed refuses those.
+- **Second fix,** for a stray voter that the live ones cannot reach. A client whose cluster file lists several voters sends `NeedsSeveralVoters` with policy requests and backups, and a store that was bootstrapped with one voter and never changed refuses those.
   Release 0.9.0 cannot decode that condition, so a client's first request lacks it. That one is a read, whose reply the client discards if the stamp is of such a store.
 - **Rejected.** Requiring most of the file's members for every request: a sole voter's file lists its new peers before the store has them.
 - **Test:** the scenario of this name, `TestSoleVoterBesideRunningStoreExecutesNoRequest`, and `TestSoleBootstrapExecutesNoCommandForSeveralVoters`.

@@ -54,9 +54,6 @@ func (c *Client) OpenBackup(ctx context.Context) (*BackupSource, error) {
 			return nil, kv.Errorf(kv.CodeUnavailable, "no member can send a backup, which needs a leader and a majority of the voters:%s", strings.Join(failures, ""))
 		}
 		poll.Sleep(ctx, retryInterval)
-		if !request.AllowLeader && c.expectsSeveralVoters() {
-			c.learnRoster(ctx) // Its stamp lets the next request exclude a bootstrapped sole voter.
-		}
 	}
 }
 
@@ -78,7 +75,7 @@ func (b *backupCandidate) closeStream() {
 // pollBackup sends request to target unless candidate has an open one, and waits firstByteTimeout for the reply to start.
 func (c *Client) pollBackup(ctx context.Context, target config.Member, request admin.BackupRequest, candidate *backupCandidate) (*BackupSource, error) {
 	if candidate.stream == nil {
-		stream, err := c.openStream(ctx, target, request)
+		stream, err := c.openBackupStream(ctx, target, request)
 		*candidate = backupCandidate{request: request, sendTime: time.Now(), stream: stream}
 		if err != nil {
 			return nil, err
@@ -98,6 +95,19 @@ func (c *Client) pollBackup(ctx context.Context, target config.Member, request a
 		return nil, err
 	}
 	return source, nil
+}
+
+// openBackupStream first asks target for a stamp if it may lead, because only a client with one can exclude a bootstrapped sole voter.
+func (c *Client) openBackupStream(ctx context.Context, target config.Member, request admin.BackupRequest) (*callStream, error) {
+	if request.AllowLeader && c.expectsSeveralVoters() && !c.buildCondition(request).NeedsSeveralVoters {
+		stampCtx, cancel := context.WithTimeout(ctx, dialTimeout+firstByteTimeout)
+		defer cancel()
+		// A redirect or a final refusal is not from such a voter.
+		if err := c.callMember(stampCtx, target, admin.RosterRequest{}, nil); kv.IsRetryable(err) {
+			return nil, err
+		}
+	}
+	return c.openStream(ctx, target, request)
 }
 
 // BackupSource reads a backup file from the data frames of a stream.

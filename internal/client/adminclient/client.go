@@ -201,11 +201,10 @@ func (c *Client) receiveUnconditionalReply(ctx context.Context, stream *callStre
 		return err
 	}
 	stamp := stream.receiveStamp()
+	c.followStamp(ctx, stream.target, stamp)
 	if stamp.IsSoleBootstrap {
-		c.roster.recordStamp(&stamp)
 		return admin.NewSoleBootstrapError(stamp.Store)
 	}
-	c.followStamp(ctx, stream.target, stamp)
 	c.roster.save()
 	if reply == nil {
 		return nil

@@ -76,15 +76,15 @@ func (c *Client) buildCondition(request admin.Request) admin.StoreCondition {
 	return condition
 }
 
-// expectsSeveralVoters reports whether the cluster file, or the roster of a store that has grown, lists more than one voter.
+// expectsSeveralVoters reports whether the cluster file lists more than one voter. A saved roster has no roles, and may be of a lost store.
 func (c *Client) expectsSeveralVoters() bool {
-	learnerCount := 0
+	voterCount := 0
 	for _, member := range c.cluster.Members {
-		if member.IsLearner {
-			learnerCount++
+		if !member.IsLearner {
+			voterCount++
 		}
 	}
-	return max(len(c.cluster.Members), len(c.listMembers(false))) > learnerCount+1
+	return voterCount > 1
 }
 
 // recordStamp reports false for the stamp of a replaced store.
@@ -99,9 +99,9 @@ func (r *rosterCache) recordStamp(stamp *admin.RosterStamp) bool {
 	}
 }
 
-// followStamp fetches the roster from leader if stamp is ahead. It ignores failures, because each later reply repeats the stamp.
+// followStamp fetches the roster from leader if stamp is ahead, and not of an unexpected sole voter. It ignores failures, because each later reply repeats the stamp.
 func (c *Client) followStamp(ctx context.Context, leader config.Member, stamp admin.RosterStamp) {
-	if stamp.Store == 0 || !c.roster.recordStamp(&stamp) {
+	if stamp.Store == 0 || !c.roster.recordStamp(&stamp) || stamp.IsSoleBootstrap && c.expectsSeveralVoters() {
 		return
 	}
 	known := c.roster.current.Load()
