@@ -34,3 +34,21 @@ That leader remembers which voter it retires, and removes it. After an election 
 ## Refusals and withdrawals
 
 A replacement that the leader refuses [leaves no record and no listed voter](bugs/refused-replacement-stays-recorded.md), and a withdrawal [removes no voter](bugs/late-withdrawal-removes-voter.md).
+
+## Forced recoveries
+
+`force-recover` must not run beside a serving majority. Six bugs of that check came from taking a machine's role from one stale record. `checkSilentMembers` now compares two bounds:
+
+- **The silent votes, from above.** Every listed machine that does not answer, whatever its role. A voter and its recorded successor share a vote. Plain learners are exempt only if the most recent log has exactly the file's members and roles, with no change under way.
+- **The voters, from below.** Those of that log that the file lists, without an outgoing one, and without names whose removal is recorded.
+
+| Option | Outcome |
+|---|---|
+| Use no record | Impossible. After two of three voters are removed without `--deny`, the third serves alone. An old disk, an empty one and a silent machine then look like the manual's plain case |
+| Never exempt a learner | Simpler, but one dead learner blocks a rebooted sole voter, or three voters with one dead, in a store that never changed |
+| Exempt learners if log and file match, and change nothing else | The enumeration refuted it: a machine is added, passes its vote to a learner, and is removed, so the two match again. So `member add` raises a pending successor's role in the file too |
+| Always assume an outgoing voter, with no new field | Refuses a pending replacement of a dead voter, and any log from before one replacement. It remains for members of release 0.9.0 |
+
+`TestForceRecoverRefusesBesideSilentMajority` builds its reports with the members' function, and includes plain learners, their promotion and their replacement. It fails with the previous check, on both the outgoing voter and the learner.
+Two larger starts (three voters, with one learner and two changes, or two learners and one) passed once, with 2.7 million cases, and are omitted for their 27 s.
+It still assumes a current cluster file and credentials directory, and that an interrupted replacement is repeated before a voter is removed.

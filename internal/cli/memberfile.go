@@ -63,7 +63,7 @@ func prepareMember(command *cobra.Command, member config.Member) error {
 }
 
 // raiseLearnerRole gives member's entry in the cluster file the role of member, if it is that of a plain learner. It precedes
-// the request, because the leader may promote the member after the command has ended, and a forced recovery ignores such entries.
+// the request, because the leader may promote the member after the command has ended, and a forced recovery may ignore such entries.
 func raiseLearnerRole(command *cobra.Command, member config.Member) error {
 	return config.EditMembers(getClusterFile(command), func(members []config.Member) ([]config.Member, error) {
 		for index, listed := range members {
@@ -73,6 +73,19 @@ func raiseLearnerRole(command *cobra.Command, member config.Member) error {
 		}
 		return members, nil
 	})
+}
+
+// raiseSuccessorRole is raiseLearnerRole for the pending successor of member, which gets the role that member has by then.
+func raiseSuccessorRole(records changeRecords, member config.Member) error {
+	for _, listed := range records.cluster.Members {
+		if records.findPredecessor(listed.Name) == member.Name {
+			listed.IsLearner, listed.IsSpare = member.IsLearner, member.IsSpare
+			if err := raiseLearnerRole(records.command, listed); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // recordRoles gives the entries of the cluster file their roles in result, and drops that of retiredName. A restore and a forced recovery count its voters.

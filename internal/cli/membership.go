@@ -60,6 +60,9 @@ to repeat. The other nodes learn of the member from the store.`,
 		if err == nil {
 			records, err = openChangeRecords(command)
 		}
+		if err == nil {
+			err = raiseSuccessorRole(records, added)
+		}
 		if err != nil {
 			return err
 		}
@@ -199,6 +202,10 @@ func revertReplacement(ctx context.Context, records changeRecords, admin *adminc
 func removeMember(ctx context.Context, command *cobra.Command, admin *adminclient.Client, name string) (adminclient.ChangeResult, error) {
 	records, err := openChangeRecords(command)
 	if err != nil {
+		return adminclient.ChangeResult{}, err
+	}
+	// A command that reaches no leader must leave no record, even if a signal ends it.
+	if _, err := admin.ReadRoles(ctx); err != nil {
 		return adminclient.ChangeResult{}, err
 	}
 	remove, oldName := admin.RemoveMember, records.findPredecessor(name)

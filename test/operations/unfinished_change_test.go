@@ -37,7 +37,7 @@ func TestForceRecoverDiscountsRemovedVoters(t *testing.T) {
 		}
 		return nil
 	})
-	requireContains(t, output, "only 1 of the 3 voters")
+	requireContains(t, output, "voter count may be as low as 1,")
 }
 
 func TestRefusedReplacementLeavesLearnerWithoutVote(t *testing.T) {
@@ -54,6 +54,18 @@ func TestRefusedReplacementLeavesLearnerWithoutVote(t *testing.T) {
 	}
 	d.runAdminCommand(0, "member", "remove", pending.Name, "--deny")
 	requireContains(t, d.runAdminCommand(0, "member", "replace", "kv1", learner.Name), "Voters: kv2, kv3, kv4.")
+}
+
+func TestRaisingLearnerRaisesItsSuccessorInClusterFile(t *testing.T) {
+	d := startDeployment(t, threeVoterLayout)
+	learner := d.addLearner("kv4")
+	d.beginReplacement(learner.Name, "kv5="+d.reserveAddress())
+	d.runAdminCommand(0, "member", "add", learner.Name, "--spare")
+	cluster, err := config.Load(d.ClusterFile)
+	requireNoError(t, err)
+	if listed, err := cluster.FindMember("kv5"); err != nil || !listed.IsSpare {
+		t.Errorf("the cluster file lists %+v with error %v, expected a spare", listed, err)
+	}
 }
 
 func TestLateWithdrawalRemovesNoVoter(t *testing.T) {

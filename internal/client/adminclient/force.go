@@ -17,6 +17,9 @@ import (
 	"holloway.example/rootcast/internal/platform/poll"
 )
 
+// outgoingReportLevel is the first supported feature level whose members report kv.MemberStatus.IsOutgoing. Any one voter of an earlier member may be outgoing.
+const outgoingReportLevel = 8
+
 // ForcedStore is the result of ForceRecover.
 type ForcedStore struct {
 	Store      kv.StoreID
@@ -197,44 +200,73 @@ func checkReports(reports []memberReport, fileGeneration uint64, selection rejoi
 	if err := checkNoLeader(reports, fileGeneration); err != nil {
 		return err
 	}
-	var failures []error
-	var voterCount, answerCount int
 	for _, report := range reports {
 		if err := admin.CheckGenerationSupport(report.findRow(report.Name)); err != nil {
 			return fmt.Errorf("nothing changed: %w", err)
-		} else if !report.IsLearner {
+		}
+	}
+	newest := findNewestLog(selection, reports)
+	if err := cmp.Or(checkAnswerCount(reports, newest.countSilentPairs(reports)), checkSelection(selection, reports)); err != nil {
+		return err
+	}
+	return newest.checkSilentMembers(reports)
+}
+
+// checkAnswerCount requires the majority that the new store needs, by the roles in the cluster file. checkSilentMembers does not rely on it.
+func checkAnswerCount(reports []memberReport, pairCount int) error {
+	var voterCount, answerCount int
+	for _, report := range reports {
+		if !report.IsLearner {
 			voterCount++
 			if report.err == nil {
 				answerCount++
 			}
 		}
-		// A spare that does not answer may have become a voter.
-		if report.err != nil && (!report.IsLearner || report.IsSpare) {
-			failures = append(failures, errors.New("  member "+report.Name+": "+report.err.Error())) // A refusal is not retryable.
-		}
 	}
-	knownVoterCount, pairCount := voterCount, 0
-	if newest := findNewestLog(selection, reports); newest != nil {
-		knownVoterCount, pairCount = newest.countListedVoters(reports), newest.countSilentPairs(reports)
-	}
-	if voterCount-len(failures) <= (voterCount-pairCount)/2 {
+	if failures := listFailures(reports, false); voterCount-len(failures) <= (voterCount-pairCount)/2 {
 		return fmt.Errorf("nothing changed: %d of %d voters answer, by the roles in the cluster file, and a majority is required, "+
 			"plus one for each spare that does not answer; start the others, with empty data directories if need be\n%w", answerCount, voterCount, errors.Join(failures...))
-	} else if err := checkSelection(selection, reports); err != nil {
-		return err
-	}
-	// Invariant: the silent members are no majority of any membership that can have followed the newest log, which may be of any age.
-	// The file also lists pending and replaced members, so every silent one may hold one of only knownVoterCount votes.
-	// A pair has one vote, except that one pair at a time has two during its exchange.
-	if extraVoteCount := min(pairCount, 1); len(failures)-pairCount+extraVoteCount > (knownVoterCount+extraVoteCount)/2 {
-		return fmt.Errorf("nothing changed: the most recent log has only %d of the %d voters in the cluster file, not counting any that was removed, "+
-			"so the members that do not answer may be a majority; start them, with empty data directories if need be\n%w", knownVoterCount, voterCount, errors.Join(failures...))
 	}
 	return nil
 }
 
-// findNewestLog returns the report of the member with the most recent log that selection includes, or nil.
-func findNewestLog(selection rejoin.Selection, reports []memberReport) (newest *memberReport) {
+// listFailures returns an error for each silent voter and spare of the cluster file, and with withLearners for each silent member.
+func listFailures(reports []memberReport, withLearners bool) (failures []error) {
+	for _, report := range reports {
+		if report.err != nil && (withLearners || !report.IsLearner || report.IsSpare) {
+			failures = append(failures, errors.New("  member "+report.Name+": "+report.err.Error())) // A refusal is not retryable.
+		}
+	}
+	return failures
+}
+
+// checkSilentMembers requires that the silent members are no majority of any membership that can have followed the log of r, which may be of any age.
+// Every silent member may be a voter, whatever its role in the log or the file, unless no change has begun since that log.
+func (r *memberReport) checkSilentMembers(reports []memberReport) error {
+	failures := listFailures(reports, !r.matchesClusterFile(reports))
+	voterCount, pairCount := r.computeMinVoterCount(reports), r.countSilentPairs(reports)
+	// A pair has one vote, except that one pair at a time has two during its exchange.
+	if extraVoteCount := min(pairCount, 1); len(failures)-pairCount+extraVoteCount > (voterCount+extraVoteCount)/2 {
+		return fmt.Errorf("nothing changed: by the most recent log and the cluster file, the voter count may be as low as %d, and the members that do not answer "+
+			"may be a majority, whatever their roles in the file; start them, with empty data directories if need be, "+
+			"or stop them for good, delete them from the file, and pass --stopped\n%w", voterCount, errors.Join(failures...))
+	}
+	return nil
+}
+
+// matchesClusterFile reports whether r knows exactly the members and roles of the cluster file, with no change under way.
+// A command changes the file before a vote can reach a plain learner, and any difference counts, not only one in that learner's entry.
+func (r *memberReport) matchesClusterFile(reports []memberReport) bool {
+	return len(r.rows) == len(reports) && !slices.ContainsFunc(r.rows, func(row kv.MemberStatus) bool {
+		return row.IsOutgoing || row.Predecessor != "" || !slices.ContainsFunc(reports, func(report memberReport) bool {
+			return report.Name == row.Name && report.IsLearner != row.IsVoter && report.IsSpare == row.IsSpare && !report.wasRemoved
+		})
+	})
+}
+
+// findNewestLog returns the report of the member with the most recent log that selection includes, or an empty report.
+func findNewestLog(selection rejoin.Selection, reports []memberReport) *memberReport {
+	newest := new(memberReport)
 	var last rejoin.Position
 	for index := range reports {
 		own := admin.DescribeLog(reports[index].findRow(reports[index].Name))
@@ -245,13 +277,16 @@ func findNewestLog(selection rejoin.Selection, reports []memberReport) (newest *
 	return newest
 }
 
-// countListedVoters counts the members in reports that r knows as voters. An outgoing voter has passed its vote on,
-// and the log may precede the removal of a name that the cluster file lists still or again.
-func (r *memberReport) countListedVoters(reports []memberReport) (count int) {
+// computeMinVoterCount returns a lower bound on the voters of every membership since the log of r. An outgoing voter has passed
+// its vote on, and the log may precede the removal of a name that the cluster file lists still or again.
+func (r *memberReport) computeMinVoterCount(reports []memberReport) (count int) {
 	for _, report := range reports {
-		if row := r.findRow(report.Name); row.IsVoter && !row.IsSpare && !report.wasRemoved {
+		if row := r.findRow(report.Name); row.IsVoter && !row.IsOutgoing && !report.wasRemoved {
 			count++
 		}
+	}
+	if r.findRow(r.Name).SupportedFeatureLevel < outgoingReportLevel {
+		return max(count-1, 0)
 	}
 	return count
 }

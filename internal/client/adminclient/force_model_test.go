@@ -4,8 +4,10 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
+	"strings"
 	"testing"
 
+	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/recovery/rejoin"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/node/config"
@@ -14,6 +16,7 @@ import (
 const modelNames = "abcdefg"
 
 // modelRole is one of the letters v (voter), o (outgoing voter), s (spare) and l (learner), or 0 for an absent name.
+// A command promotes a learner that the cluster file lists as a voter.
 type modelRole = byte
 
 type modelMembership struct {
@@ -30,6 +33,8 @@ type modelState struct {
 	wasRemoved [len(modelNames)]bool
 	// remainingCount bounds the additions, the removals and the failures of voters beside a spare.
 	remainingCount int
+	// canAddLearners adds plain learners, and replacements of members without a vote.
+	canAddLearners bool
 }
 
 // removeMember mirrors membership.Set.RemoveMember.
@@ -41,6 +46,14 @@ func (s *modelState) removeMember(index int) {
 		}
 	}
 	s.roles[index], s.predecessors[index] = 0, 0
+}
+
+// raiseFileRole gives role to a plain learner, and to its successor if that is one too.
+func (s *modelState) raiseFileRole(index int, role modelRole) {
+	s.fileRoles[index] = role
+	if successor := slices.Index(s.predecessors[:], modelNames[index]); successor >= 0 && s.fileRoles[successor] == 'l' {
+		s.fileRoles[successor] = role
+	}
 }
 
 // listNextStates returns the results of each step of the leader, and of each command.
@@ -72,11 +85,17 @@ func (s modelState) listNextStates() (states []modelState) {
 		case role == 0 && (s.wasRemoved[index] || index == s.findUnusedName()):
 			addState(1, func(next *modelState) { next.roles[index], next.fileRoles[index] = 'l', 'v' })
 			addState(1, func(next *modelState) { next.roles[index], next.fileRoles[index] = 's', 's' })
+			if s.canAddLearners {
+				addState(1, func(next *modelState) { next.roles[index], next.fileRoles[index] = 'l', 'l' })
+			}
+		case role == 'l' && predecessor < 0 && s.fileRoles[index] == 'l': // "member add --spare", and an edit of the file before "member add".
+			addState(0, func(next *modelState) { next.roles[index] = 's'; next.raiseFileRole(index, 's') })
+			addState(0, func(next *modelState) { next.raiseFileRole(index, 'v') })
 		case role == 'l' && (predecessor < 0 || s.roles[predecessor] == 0):
 			addState(0, func(next *modelState) { next.roles[index], next.predecessors[index] = 'v', 0 })
 		case predecessor >= 0 && s.roles[predecessor] == 'v':
 			addState(0, func(next *modelState) { next.roles[index], next.roles[predecessor] = 'v', 'o' })
-		case predecessor >= 0 && s.roles[predecessor] == 's':
+		case predecessor >= 0 && s.roles[predecessor] != 0:
 			addState(0, func(next *modelState) { next.removeMember(predecessor) })
 		}
 		// "member remove", with and without --deny.
@@ -90,15 +109,19 @@ func (s modelState) listNextStates() (states []modelState) {
 				})
 			}
 		}
-		for voter, voterRole := range s.roles {
-			if voterRole != 'v' || role != 'l' && role != 's' || predecessor >= 0 {
+		for old, oldRole := range s.roles {
+			if oldRole == 0 || old == index || oldRole != 'v' && !s.canAddLearners || role != 'l' && role != 's' || predecessor >= 0 {
 				continue
 			}
-			if !slices.Contains(s.predecessors[:], modelNames[voter]) { // "member replace"
-				addState(0, func(next *modelState) { next.predecessors[index] = modelNames[voter] })
+			if s.predecessors[old] == 0 && !slices.Contains(s.predecessors[:], modelNames[old]) && !slices.Contains(s.predecessors[:], modelNames[index]) {
+				addState(0, func(next *modelState) { // "member replace"
+					if next.predecessors[index] = modelNames[old]; s.fileRoles[index] == 'l' {
+						next.fileRoles[index] = s.fileRoles[old]
+					}
+				})
 			}
-			if role == 's' && s.countVotes(^uint(0)) >= 3 { // The voter fails.
-				addState(1, func(next *modelState) { next.roles[index], next.roles[voter] = 'v', 'o' })
+			if role == 's' && oldRole == 'v' && s.countVotes(^uint(0)) >= 3 { // The voter fails.
+				addState(1, func(next *modelState) { next.roles[index], next.roles[old] = 'v', 'o' })
 			}
 		}
 	}
@@ -118,7 +141,7 @@ func (s modelState) hasUnfinishedReplacement() bool {
 // isFileCurrent reports whether the cluster file has the result of every replacement and of every promotion of a spare.
 func (s modelState) isFileCurrent() bool {
 	for index, role := range s.roles {
-		if role == 'l' {
+		if role == 'l' && s.fileRoles[index] != 'l' {
 			role = 'v'
 		}
 		if s.fileRoles[index] != role && (role != 0 || !s.wasRemoved[index]) {
@@ -159,18 +182,23 @@ func (s modelState) findLogHolders(past modelState) (mask uint) {
 
 // buildReports returns the answers if the newest log of an answering member has the membership of s.
 func (s modelState) buildReports(silentMask uint, silenceErr error) (reports []memberReport) {
-	var rows []kv.MemberStatus
+	var members membership.Set
 	for index, role := range s.roles {
-		row := buildRow(modelNames[index:index+1], kv.RoleRecovering, "1", 5)
-		row.IsVoter, row.IsSpare = role == 'v' || role == 'o', role == 's' || role == 'o'
-		if name := s.predecessors[index]; name != 0 {
-			row.Predecessor = string(name)
+		if role != 0 {
+			members.List = append(members.List, membership.Member{
+				Name: modelNames[index : index+1], RaftID: uint64(modelNames[index]), PredecessorID: uint64(s.predecessors[index]),
+				IsVoter: role == 'v' || role == 'o', IsSpare: role == 's' || role == 'o',
+			})
 		}
-		rows = append(rows, row)
+	}
+	rows := make([]kv.MemberStatus, len(members.List))
+	for index, member := range members.List {
+		rows[index] = buildRow(member.Name, kv.RoleRecovering, "1", 5)
+		members.DescribeRole(member, &rows[index])
 	}
 	for index, role := range s.fileRoles {
 		report := memberReport{
-			Member: config.Member{Name: rows[index].Name, IsLearner: role == 's', IsSpare: role == 's'},
+			Member: config.Member{Name: modelNames[index : index+1], IsLearner: role == 's' || role == 'l', IsSpare: role == 's'},
 			rows:   rows, hasDenial: s.isDenied[index], wasRemoved: s.wasRemoved[index],
 		}
 		if silentMask>>index&1 != 0 {
@@ -203,28 +231,30 @@ func TestForceRecoverRefusesBesideSilentMajority(t *testing.T) {
 		state      modelState // with the log's membership
 		silentMask uint
 	}
-	silenceErr, isChecked := errors.New("connection refused"), map[observation]bool{}
-	for voterCount, changeCount := range map[int]int{1: 3, 2: 3, 3: 3, 4: 2, 5: 2} {
-		start := modelState{remainingCount: changeCount}
-		for index := range voterCount {
-			start.roles[index], start.fileRoles[index] = 'v', 'v'
-		}
-		visitReachableStates(start, func(past modelState) {
-			visitReachableStates(past, func(current modelState) {
-				quorum, holderMask := current.countVotes(^uint(0))/2+1, current.findLogHolders(past)
-				observed := modelState{modelMembership: past.modelMembership, fileRoles: current.fileRoles, isDenied: current.isDenied, wasRemoved: current.wasRemoved}
-				for silentMask := range uint(1) << len(modelNames) {
-					if bits.OnesCount(silentMask) != quorum || current.countVotes(silentMask) != quorum || holderMask&^silentMask == 0 || isChecked[observation{observed, silentMask}] {
-						continue
+	silenceErr := errors.New("connection refused")
+	for roles, changeCount := range map[string]int{"v": 3, "vv": 3, "vvv": 3, "vvvv": 2, "vvvvv": 2, "vl": 2, "vvl": 2, "vvvl": 1} {
+		t.Run(roles, func(t *testing.T) {
+			t.Parallel()
+			start, isChecked := modelState{remainingCount: changeCount, canAddLearners: strings.Contains(roles, "l")}, map[observation]bool{}
+			copy(start.roles[:], roles)
+			start.fileRoles = start.roles
+			visitReachableStates(start, func(past modelState) {
+				visitReachableStates(past, func(current modelState) {
+					quorum, holderMask := current.countVotes(^uint(0))/2+1, current.findLogHolders(past)
+					observed := modelState{modelMembership: past.modelMembership, fileRoles: current.fileRoles, isDenied: current.isDenied, wasRemoved: current.wasRemoved}
+					for silentMask := range uint(1) << len(modelNames) {
+						if bits.OnesCount(silentMask) != quorum || current.countVotes(silentMask) != quorum || holderMask&^silentMask == 0 || isChecked[observation{observed, silentMask}] {
+							continue
+						}
+						isChecked[observation{observed, silentMask}] = true
+						if reports := observed.buildReports(silentMask, silenceErr); findNewestLog(rejoin.Selection{}, reports).checkSilentMembers(reports) == nil {
+							t.Fatalf("accepted with log %q, store %q, file %q, removals %v and silent mask %07b",
+								past.modelMembership, current.modelMembership, current.fileRoles, current.wasRemoved, silentMask)
+						}
 					}
-					isChecked[observation{observed, silentMask}] = true
-					if checkReports(observed.buildReports(silentMask, silenceErr), 0, rejoin.Selection{}) == nil {
-						t.Fatalf("accepted with log %q, store %q, file %q, removals %v and silent mask %07b",
-							past.modelMembership, current.modelMembership, current.fileRoles, current.wasRemoved, silentMask)
-					}
-				}
+				})
 			})
+			t.Logf("checked %d cases", len(isChecked))
 		})
 	}
-	t.Logf("checked %d cases", len(isChecked))
 }

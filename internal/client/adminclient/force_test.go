@@ -106,3 +106,47 @@ func TestForceRecoverDiscountsSilentNonVoters(t *testing.T) {
 		}
 	}
 }
+
+// buildLetterReports takes the modelRole of each name in the log and in the cluster file. The names in silent do not answer.
+func buildLetterReports(logRoles, fileRoles, silent string) []memberReport {
+	var state modelState
+	copy(state.roles[:], logRoles)
+	copy(state.fileRoles[:], fileRoles)
+	var silentMask uint
+	for _, name := range silent {
+		silentMask |= 1 << (name - 'a')
+	}
+	return state.buildReports(silentMask, errors.New("connection refused"))
+}
+
+func TestForceRecoverCountsSilentLearnersAfterAnyChange(t *testing.T) {
+	for _, test := range []struct {
+		logRoles, fileRoles, silent string
+		isAccepted                  bool
+	}{
+		{"vl", "vl", "b", true},
+		{"vvvl", "vvvl", "cd", true},
+		{"vvvvvll", "vvvvvll", "defg", true},
+		{"vvv", "vvvl", "d", true},
+		{"vvv", "vvvl", "cd", false},
+		{"vvvll", "vvvsl", "ce", false},
+		{"vvvll", "vvvl", "cd", false},
+	} {
+		if err := checkReports(buildLetterReports(test.logRoles, test.fileRoles, test.silent), 0, rejoin.Selection{}); (err == nil) != test.isAccepted {
+			t.Errorf("%+v: error is %v", test, err)
+		}
+	}
+}
+
+func TestForceRecoverAssumesOutgoingVoterInReportOfEarlierRelease(t *testing.T) {
+	for _, test := range []struct {
+		logRoles, fileRoles, silent string
+		isAccepted                  bool
+	}{{"v", "v", "", true}, {"vvv", "vvv", "c", true}, {"vvvvv", "vvvvv", "de", true}, {"vvvv", "vvvvv", "de", false}} {
+		reports := buildLetterReports(test.logRoles, test.fileRoles, test.silent)
+		reports[0].rows[0].SupportedFeatureLevel = outgoingReportLevel - 1
+		if err := checkReports(reports, 0, rejoin.Selection{}); (err == nil) != test.isAccepted {
+			t.Errorf("%+v: error is %v", test, err)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 )
 
@@ -250,4 +251,10 @@ func (m Set) CountQuorum() int { return m.CountVoters()/2 + 1 }
 // BuildConfState returns m in Raft's form.
 func (m Set) BuildConfState() *raftpb.ConfState {
 	return &raftpb.ConfState{Voters: m.ListVoters(), Learners: m.ListLearners(), AutoLeave: new(false)}
+}
+
+// DescribeRole sets the fields of status that the membership determines.
+func (m Set) DescribeRole(member Member, status *kv.MemberStatus) {
+	status.IsVoter, status.IsSpare, status.IsOutgoing = member.IsVoter, member.IsSpare && !member.IsVoter, member.IsOutgoing()
+	status.Predecessor = m.FindID(member.PredecessorID).Name
 }

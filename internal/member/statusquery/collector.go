@@ -167,8 +167,8 @@ func (c *Collector) finishStatus(query *statusQuery) {
 		if !hasAnswered {
 			answer = kv.MemberStatus{Name: member.Name, Role: kv.RoleUnreachable}
 		}
-		answer.Address, answer.IsVoter, answer.IsSpare = member.FindAddress(&c.Config), member.IsVoter, member.IsSpare && !member.IsVoter
-		answer.Predecessor = c.network.Known.FindID(member.PredecessorID).Name
+		answer.Address = member.FindAddress(&c.Config)
+		c.network.Known.DescribeRole(member, &answer)
 		status.Members = append(status.Members, answer)
 	}
 	markOtherStores(status.Members, own.LogEnd.StoreID)

@@ -57,6 +57,8 @@ type MemberStatus struct {
 	IsVoter bool   `json:"voter"`
 	// IsSpare is set for a learner that the leader promotes in place of a failed voter.
 	IsSpare bool `json:"spare,omitempty"`
+	// IsOutgoing is set for a voter whose successor has been promoted. Release 0.9.0 never sets it.
+	IsOutgoing bool `json:"outgoing,omitempty"`
 	// Predecessor names the member that this one is to replace.
 	Predecessor string `json:"predecessor,omitempty"`
 	// SupportedFeatureLevel is the highest level of the member's release.
