@@ -1,0 +1,7 @@
+# A pin of two users counts as the first user's (open)
+
+- **Found by:** a model as tester of release 0.10.0. Release 0.9.0 has it too.
+- **Trigger.** Two users on one broker open a handle of the same version within a second. The first one's other pins then exceed the members' limit.
+- **Symptom.** The second user's only handle gets `ErrSnapshotExpired`.
+- **Cause.** `fetch.Nodes.Pin` reuses a renewal for a second, whichever user asks. Both clients renew every 5 s, so no request of the second user reaches the member, which evicts the pin as the first user's.
+- **Test.** The scenario `shared-version-loses-pin-to-other-user`.
