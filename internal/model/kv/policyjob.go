@@ -13,6 +13,8 @@ func (p *Policy) startJob(previous *Policy, change PolicyChange, features Policy
 		for other := range p.FindGrantsWithin(grant.Prefix) {
 			if other.IsWritable && other.User != grant.User {
 				return Errorf(CodeConditionFailed, "user %d has a read-write grant of prefix %q: end that job first", other.User, other.Prefix)
+			} else if other.IsJob && other.User != grant.User {
+				return Errorf(CodeConditionFailed, "user %d has a job with the prefix %q: end that job first", other.User, other.Prefix)
 			}
 		}
 		for other := range p.FindEnclosingGrants(grant.Prefix) {

@@ -29,5 +29,8 @@ func TestJobCannotStartWithinAnotherUsersJob(t *testing.T) {
 		statetest.RequireEqual(t, "start within another user's job", applyChange(kv.ChangeStartJob, 3, "job/9/0/sub/"), expected)
 		applyChange(kv.ChangeGrantWrite, 2, "job/9/0/")
 		statetest.RequireEqual(t, "start after a change of that job's grant", applyChange(kv.ChangeStartJob, 3, "job/9/0/other/"), expected)
+		applyChange(kv.ChangeStartJob, 2, "batch/1/0/")
+		applyChange(kv.ChangeGrantRead, 2, "batch/1/0/")
+		statetest.RequireEqual(t, "start around a job whose grant is read-only", applyChange(kv.ChangeStartJob, 3, "batch/1/"), expected)
 	}
 }
