@@ -48,6 +48,20 @@ func TestConcurrentPinsOfAUserReachTheMemberOnceWithThatUser(t *testing.T) {
 	}
 }
 
+func TestPinOfAnotherUserReachesTheMember(t *testing.T) {
+	w, member, _ := startGrantedChain(t, broker.Config{})
+	version := member.write("own/a", "1")
+	restricted, root := w.connectUser(), w.connect("leaf")
+	for _, c := range []*testClient{restricted, restricted, root, root} {
+		if err := c.pinVersion(version); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !slices.Equal(member.pinUsers, []uint32{testUser, 0}) {
+		t.Errorf("the member got pins of the users %v, expected one of user %d and one of root", member.pinUsers, testUser)
+	}
+}
+
 func TestReadOfOverwrittenValueTakesOnlyATransientPin(t *testing.T) {
 	w, member, _ := startGrantedChain(t, broker.Config{})
 	c := w.connectUser()
@@ -91,8 +105,8 @@ func TestPinIsReleasedByItsLastHolder(t *testing.T) {
 	if !slices.Equal(member.unpinnedVersions, []uint64{version}) {
 		t.Errorf("the member released the versions %v, expected %d", member.unpinnedVersions, version)
 	}
-	if err := second.pinVersion(version); err != nil || len(member.pinUsers) != 2 {
-		t.Errorf("a Pin after the release returned %v, and the member got %d pins, expected 2", err, len(member.pinUsers))
+	if err := second.pinVersion(version); err != nil || !slices.Equal(member.pinUsers, []uint32{testUser, 0, 0}) {
+		t.Errorf("a Pin after the release returned %v, and the member got pins of the users %v, expected one of each, and this one", err, member.pinUsers)
 	}
 }
 

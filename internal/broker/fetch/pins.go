@@ -22,8 +22,10 @@ const (
 type pinnedRoot struct {
 	root      wire.Root
 	renewedAt time.Duration
-	// heldUntil is when a request that holds the pin needs a renewal upstream.
-	heldUntil time.Duration
+	// heldUntil is when a request of holderUser that holds the pin needs a renewal upstream.
+	// Another user's needs one at once, or else the member would evict the pin as holderUser's alone.
+	heldUntil  time.Duration
+	holderUser uint32
 	// parentNumber is upstream.LinkCounters.ParentConnections at the renewal.
 	parentNumber uint64
 }
@@ -48,7 +50,7 @@ func (n *Nodes) Pin(requested wire.Pin, done func(server.Snapshot, error)) {
 	if requested.IsTransient {
 		pins = n.transientPins
 	}
-	if pin, isKnown := pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval && (!isHeld || now < pin.heldUntil) {
+	if pin, isKnown := pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval && (!isHeld || now < pin.heldUntil && pin.holderUser == request.User) {
 		done(n.OpenSnapshot(pin.root), nil)
 		return
 	}
@@ -63,9 +65,10 @@ func (n *Nodes) Pin(requested wire.Pin, done func(server.Snapshot, error)) {
 	upstream.Call(n.upstream.Parent(), &request, func(reply *wire.PinReply, err error) {
 		var snapshot server.Snapshot
 		if err == nil {
-			pin := pinnedRoot{reply.Root, now, pins[version].heldUntil, n.upstream.GetCounters().ParentConnections}
+			pin := pins[version]
+			pin.root, pin.renewedAt, pin.parentNumber = reply.Root, now, n.upstream.GetCounters().ParentConnections
 			if call.isHeld {
-				pin.heldUntil = now + pinReuseInterval
+				pin.heldUntil, pin.holderUser = now+pinReuseInterval, request.User
 			}
 			pins.recordPin(pin)
 			snapshot = n.OpenSnapshot(reply.Root)
