@@ -24,8 +24,9 @@ _drained_process_id = 0
 @functools.cache
 def await_removals_at_exit(_process_id: int) -> None:
     """Make a multiprocessing child delete the keys of failed and unfinished calls. Its os._exit runs no destructor."""
-    util = sys.modules.get("multiprocessing.util")
-    if util and sys.modules["multiprocessing"].parent_process():
+    util, package = sys.modules.get("multiprocessing.util"), sys.modules.get("multiprocessing")
+    # A spawned child ends as any program does, and may run atexit handlers after the finalizers.
+    if util and package and package.parent_process() and package.get_start_method(allow_none=True) != "spawn":
         util.Finalize(None, _drain_contenders, exitpriority=-sys.maxsize)
 
 
