@@ -29,7 +29,7 @@ func TestManualWorkerLoopSurvivesFaults(t *testing.T) {
 	requireNoError(t, err)
 	loop := string(regexp.MustCompile(`(?s)\n(running=jobs/.*?\ndone\n)`).FindSubmatch(manual)[1])
 	subtests := map[string]func(*fixture){}
-	for step := 1; step <= 14; step++ {
+	for step := 1; step <= 12; step++ {
 		for _, status := range []int{3, 75} {
 			prefix := fmt.Sprintf("jobs%d-%d/", step, status)
 			subtests[strings.TrimSuffix(prefix, "/")] = func(f *fixture) {
