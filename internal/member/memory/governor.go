@@ -113,7 +113,6 @@ func (g *Governor) followOpening(ctx context.Context) {
 
 // checkOpening ends the member if the heap and the slabs together exceed their budget, and a limit of the kernel has less than a step free.
 func (g *Governor) checkOpening(current *assessment) {
-	g.limitHeap(current)
 	liveBytes := readLiveHeapBytes()
 	usedBytes := liveBytes + slab.ReadUsage().OccupiedBytes
 	// relieveShortage decides for a store whose heap is of an ordinary size.
@@ -177,8 +176,7 @@ func (g *Governor) limitHeap(current *assessment) {
 	excessBytes := slabBytes - min(current.nodeBytes, slabBytes)
 	if current.selected.isRlimit && g.history.Load() == nil {
 		// The size of a store that is being opened is unknown, and what its replay maps for the heap never serves the slabs.
-		// But a limit near the live size, as with a full deduplication table, would only make the collector run all the time.
-		excessBytes = max(excessBytes, current.heapBytes-min(2*readLiveHeapBytes(), current.heapBytes))
+		excessBytes = current.heapBytes
 	}
 	heapBytes := current.heapBytes - min(excessBytes, current.heapBytes*3/4)
 	// The runtime's limit is soft, and large objects fragment its address space. An rlimit counts all of that, which large commits

@@ -175,13 +175,13 @@ func TestShortageAdvancesRequiredExportInSteps(t *testing.T) {
 	editor.Finish()
 }
 
-func TestHeapLimitOfOpeningStoreExceedsLiveHeap(t *testing.T) {
-	const tableBytes = 128 << 20
-	g, table := newGovernor(t, false), make([]byte, tableBytes)
+// What the heap maps meanwhile never serves the tree, whose size is not known yet.
+func TestHeapLimitOfOpeningStoreIgnoresLiveHeap(t *testing.T) {
+	g, table := newGovernor(t, false), make([]byte, 256<<20)
 	runtime.GC()
-	g.checkOpening(&assessment{budget: divideLimit(1 << 30), selected: limit{isRlimit: true}})
-	if limitBytes := debug.SetMemoryLimit(-1); limitBytes < tableBytes*3/2 || limitBytes > 2*tableBytes {
-		t.Errorf("the heap's limit is %d MiB beside a table of %d MiB, expected 1.5 to 2 times that", limitBytes>>20, tableBytes>>20)
+	current := &assessment{budget: divideLimit(1 << 30), selected: limit{isRlimit: true}}
+	if g.limitHeap(current); uint64(debug.SetMemoryLimit(-1)) > current.heapBytes/4 {
+		t.Errorf("the heap's limit is %d bytes, expected at most a quarter of its budget of %d", debug.SetMemoryLimit(-1), current.heapBytes)
 	}
 	runtime.KeepAlive(table)
 }
