@@ -11,7 +11,7 @@ No upgrade lost a commit, gave a wrong answer, or made members diverge. The chec
 ## Upgrades under a recorded load
 
 Each run starts 3 or 5 members and 8 brokers of 0.9.0, and restarts them with 0.10.0 during 40 s of load, unless `--duration` differs. A model of the store replays the commits, and checks each result, read, listing and watch.
-The 62 runs checked 1,390,009 applied commits and 2,519,092 observations. Each ends with a restart of every member.
+The 74 runs checked 1,629,066 applied commits and 2,928,135 observations. Each ends with a restart of every member. Seeds 101 to 112 ran twice, and 109 three times.
 
 | Term | Meaning |
 |---|---|
@@ -73,18 +73,30 @@ The 62 runs checked 1,390,009 applied commits and 2,519,092 observations. Each e
 | 59 | new | `--faults= --duration 10s --order members-only --plant lost-write` | 10,336 | 19,041 | Caught the planted violation |
 | 60 | new | `--faults= --duration 10s --order members-only --plant wrong-gather` | 11,509 | 20,950 | Caught the planted violation |
 | 101 | new | `--faults= --order documented --loads ALL` | 31,400 | 64,494 | Passed |
+| 101 | new | `--faults= --order documented --loads ALL` | 14,640 | 30,045 | Passed |
 | 102 | old | `--faults= --order brokers-first --loads ALL` | 28,908 | 58,373 | Passed |
+| 102 | old | `--faults= --order brokers-first --loads ALL` | 22,260 | 45,928 | Passed |
 | 103 | mixed | `--faults= --order random --downgrades 8 --loads mixed,watch,fence,gather,lock,bulk,giant,long-keys,backup` | 19,711 | 38,963 | Passed |
+| 103 | mixed | `--faults= --order random --downgrades 8 --loads mixed,watch,fence,gather,lock,bulk,giant,long-keys,backup` | 13,073 | 25,709 | Passed |
 | 104 | new | `--faults process,network,leader --order leader-first --raise-fault kill-leader` | 17,244 | 30,034 | Passed |
+| 104 | new | `--faults process,network,leader --order leader-first --raise-fault kill-leader` | 10,068 | 18,420 | Passed |
 | 105 | old | `--faults= --order children-first --raise-fault reboot-all` | 25,351 | 50,203 | Passed |
+| 105 | old | `--faults= --order children-first --raise-fault reboot-all` | 22,045 | 43,907 | Passed |
 | 106 | new | `--faults= --order documented --raise-fault downgrade` | 27,164 | 52,165 | Passed |
+| 106 | new | `--faults= --order documented --raise-fault downgrade` | 19,857 | 38,666 | Passed |
 | 107 | mixed | `--faults client --order random --raise-fault old-disk --members 5` | 14,036 | 31,358 | Passed |
+| 107 | mixed | `--faults client --order random --raise-fault old-disk --members 5` | 16,297 | 35,180 | Passed |
 | 108 | new | `--faults process,network,storage,stall,leader,client --order random --raise-fault isolate-leader` | 10,542 | 21,791 | Passed |
+| 108 | new | `--faults process,network,storage,stall,leader,client --order random --raise-fault isolate-leader` | 9,997 | 20,869 | Passed |
 | 109 | new | `--faults storage,leader --order hold --memory-limit 1GiB --loads mixed,watch,fence,lock,lifetime,reads,rewrite,backup` | 17,072 | 35,297 | Level rose by mistake; leases did not expire |
 | 109 | new | `--faults storage,leader --order hold --memory-limit 1GiB --loads mixed,watch,fence,lock,lifetime,reads,rewrite,backup` | 27,247 | 56,405 | Passed |
+| 109 | new | `--faults storage,leader --order hold --memory-limit 1GiB --loads mixed,watch,fence,lock,lifetime,reads,rewrite,backup` | 17,807 | 36,470 | Passed |
 | 110 | old | `--faults leader,network,reload --order mixed-brokers` | 16,760 | 33,334 | Passed |
+| 110 | old | `--faults leader,network,reload --order mixed-brokers` | 13,226 | 26,898 | Passed |
 | 111 | new | `--faults grants,leader --order random --rate 2000 --loads mixed,watch,fence,reads,wide` | 98,213 | 76,012 | Passed |
+| 111 | new | `--faults grants,leader --order random --rate 2000 --loads mixed,watch,fence,reads,wide` | 64,695 | 53,385 | Passed |
 | 112 | new | `--faults leader --order random --downgrades 8 --connection-rate 2000000 --loads mixed,bulk,giant,watch,fence` | 14,860 | 32,005 | Passed |
+| 112 | new | `--faults leader --order random --downgrades 8 --connection-rate 2000000 --loads mixed,bulk,giant,watch,fence` | 15,092 | 33,566 | Passed |
 
 - The aborted allgathers had lost their snapshot below level 8: twice as all members rebooted, and once under rewrites at a limit of 1 GiB, probably for lack of memory. The manual allows that. From seed 101 on, the checker accepts it in runs with faults, so those do not check that level 8 retains values.
 - In the failed run of seed 109, a fault removed the last member of 0.9.0 and added it again. The level rose meanwhile, so the member exited at each start, which showed the bug of leases. The checker no longer injects that fault.
@@ -111,20 +123,28 @@ Six earlier runs ended at a flag that the script passed wrongly, and 14 at its p
 | 32 | 41 | 2,102 | 129,849 |
 | 33 | 39 | 1,453 | 74,381 |
 | 34 | 38 | 1,671 | 79,048 |
+| 41 | 37 | 1,552 | 59,160 |
 | 41 | 43 | 1,526 | 71,903 |
 | 42 | 37 | 1,541 | 74,987 |
+| 42 | 37 | 1,598 | 76,522 |
+| 51 | 33 | 1,887 | 76,909 |
+| 52 | 39 | 1,674 | 63,713 |
+| 61 | 34 | 1,914 | 90,261 |
+| 62 | 32 | 1,613 | 72,083 |
+| 71 | 29 | 1,638 | 76,559 |
+| 72 | 34 | 1,719 | 77,340 |
 
-The steps were `swap` 87, `replace` 77, `damage` 57, `absent_broker` 56, `add` 53, `unmount` 47, `pending` 46, `restart_brokers` 35, `remove` 20, `rotate` 20, `power` 20, `promote` 19, `restore` 18, `deny` 14, `force` 11.
+The steps were `swap` 117, `replace` 115, `damage` 89, `add` 79, `absent_broker` 74, `pending` 67, `unmount` 66, `restart_brokers` 53, `rotate` 36, `remove` 28, `restore` 28, `deny` 26, `force` 26, `promote` 26, `power` 25.
 `swap` changes a node's release, `damage` empties, corrupts or rolls back a disk, and `pending` leaves a replacement waiting through another step.
 
 ## Other checks
 
 | Check | Count | Result |
 |---|---|---|
-| Commands and session files of both releases across an upgrade: barriers, fences, allgathers, locks, leases, watches and `exec`. The return to 0.9.0 from three kinds of backup | 392 and 400 checks | Passed, but for 4 allgathers of the first run that were aborted at level 7, as documented |
-| Redis pipelines at each stage of two orders | 2 runs of 45,319 commands | Passed |
-| Upgrades of stores that 0.9.0 had restored, forced, bootstrapped again, grown or shrunk, with 1 to 5 voters | 53 | Passed. 3 more histories were refused by 0.9.0 |
-| `force-recover` while a majority is silent, after random interrupted changes of members | 48 histories, 235 refusals | One was accepted, in 3 of 3 runs: the first bug |
+| Commands and session files of both releases across an upgrade: barriers, fences, allgathers, locks, leases, watches and `exec`. The return to 0.9.0 from three kinds of backup | 392, 400 and 400 checks | Passed, but for 4 allgathers of the first run that were aborted at level 7, as documented |
+| Redis pipelines at each stage of two orders | 3 runs of 45,319 commands | Passed |
+| Upgrades of stores that 0.9.0 had restored, forced, bootstrapped again, grown or shrunk, with 1 to 5 voters | 59 | Passed. 3 more histories were refused by 0.9.0 |
+| `force-recover` while a majority is silent, after random interrupted changes of members | 80 histories, 395 refusals | One was accepted, in 3 of 3 runs: the first bug |
 | Random logs through both state machines, in a test build | 2,500 at level 7, 1,800 below | Equal digests |
 | Corrupt directories with and without another member's recovery | 10 | Quarantined exactly after a recovery |
 | Volumes unmounted above the data directory, also behind a symbolic link, with `restore` and `force-recover` | 8 | Nothing written to the bare mount point |
