@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"regexp"
 	"strings"
 	"time"
 
@@ -33,9 +34,13 @@ func (m *Machine) applyRenewal(tag uint64, body []byte) {
 	m.pending.Renewals = append(m.pending.Renewals, RenewalEvent{tag, wire.RenewReply{Version: m.version, TTLs: ttls}})
 }
 
-// isLockKey reports whether a sequential put created key. Every such key is a contender for the lock of its directory, whatever its value.
+var sequentialNamePattern = regexp.MustCompile(`^(\d{20})(\.\d{5})?$`)
+
+// isLockKey reports whether a sequential put can have created key. Every such key is a contender for the lock of its directory,
+// whatever its value. A later write raises its version above that in its name.
 func (m *Machine) isLockKey(key string) bool {
-	return key == kv.FormatSequentialKey(key[:strings.LastIndexByte(key, '/')+1], m.keys.GetEditor().Item(key).Version)
+	match := sequentialNamePattern.FindStringSubmatch(key[strings.LastIndexByte(key, '/')+1:])
+	return match != nil && match[1] <= kv.FormatSequentialKey("", m.keys.GetEditor().Item(key).Version)
 }
 
 // executeLeaseOperation commits a valid grant or revocation.

@@ -82,6 +82,18 @@ func TestLeaseIsNotRenewedWithoutItsLock(t *testing.T) {
 	}
 }
 
+func TestLeaseIsNotRenewedWithoutARewrittenOrLaterContender(t *testing.T) {
+	for _, suffix := range []string{"", ".00001"} {
+		d, id := startLeaseOfUser(LevelIntegrity)
+		put := kv.Operation{Kind: kv.OperationPutSequential, Key: "b/", Lease: id}
+		first := kv.FormatSequentialKey("b/", d.commitAs(1, put, put).Version)
+		other := map[string]string{"": first + ".00001", ".00001": first}[suffix]
+		d.commitAs(1, kv.Operation{Kind: kv.OperationPut, Key: first + suffix, Lease: id}, kv.Operation{Kind: kv.OperationDelete, Key: other})
+		d.changePolicy(buildChange(kv.ChangeGrantRead, 1, "b/"))
+		requireEqual(t, "renewal", d.renewAs(1, id), wire.DeniedTTL)
+	}
+}
+
 func TestLeaseIsRenewedWithoutKeyThatOnlyLooksSequential(t *testing.T) {
 	d, id := startLeaseOfUser(LevelIntegrity)
 	d.commitAs(1, kv.Operation{Kind: kv.OperationPut, Key: kv.FormatSequentialKey("b/", 1<<40), Lease: id})
