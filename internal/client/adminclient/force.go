@@ -259,7 +259,7 @@ func (r *memberReport) checkSilentMembers(reports []memberReport) error {
 func (r *memberReport) matchesClusterFile(reports []memberReport) bool {
 	return len(r.rows) == len(reports) && !slices.ContainsFunc(r.rows, func(row kv.MemberStatus) bool {
 		return row.IsOutgoing || row.Predecessor != "" || !slices.ContainsFunc(reports, func(report memberReport) bool {
-			return report.Name == row.Name && report.IsLearner != row.IsVoter && report.IsSpare == row.IsSpare && !report.wasRemoved
+			return report.Name == row.Name && report.IsLearner != row.IsVoter && report.IsSpare == row.IsSpare
 		})
 	})
 }
@@ -300,11 +300,30 @@ func (r *memberReport) countSilentPairs(reports []memberReport) (count int) {
 		})
 	}
 	for _, row := range r.rows {
-		if !row.IsVoter && r.findRow(row.Predecessor).IsVoter && isSilent(row.Name) && isSilent(row.Predecessor) {
+		if !row.IsVoter && r.findRow(row.Predecessor).IsVoter && isSilent(row.Name) && isSilent(row.Predecessor) && r.isPendingOnMajority(row, reports) {
 			count++
 		}
 	}
 	return count
+}
+
+// isPendingOnMajority reports whether a majority of the voters that r knows have their own record of successor's replacement.
+// A leader that refuses a replacement deletes that record on a majority, after which both members can get a vote.
+func (r *memberReport) isPendingOnMajority(successor kv.MemberStatus, reports []memberReport) bool {
+	var voterCount, recordCount int
+	for _, row := range r.rows {
+		if !row.IsVoter {
+			continue
+		}
+		voterCount++
+		if slices.ContainsFunc(reports, func(report memberReport) bool {
+			return report.Name == row.Name && report.findRow(report.Name).LogEnd.StoreID == r.findRow(r.Name).LogEnd.StoreID &&
+				report.findRow(successor.Name).Predecessor == successor.Predecessor
+		}) {
+			recordCount++
+		}
+	}
+	return recordCount > voterCount/2
 }
 
 // newLeaderError refuses a forced recovery beside leader, whose store may be the newer one even if other members hold another.

@@ -31,10 +31,12 @@ type modelState struct {
 	isDenied  [len(modelNames)]bool
 	// wasRemoved is memberReport.wasRemoved.
 	wasRemoved [len(modelNames)]bool
-	// remainingCount bounds the additions, the removals and the failures of voters beside a spare.
+	// remainingCount bounds the additions, the removals, the refusals and the failures of voters beside a spare.
 	remainingCount int
 	// canAddLearners adds plain learners, and replacements of members without a vote.
 	canAddLearners bool
+	// refusalCount counts the replacements that the leader has refused after it had recorded them.
+	refusalCount int
 }
 
 // removeMember mirrors membership.Set.RemoveMember.
@@ -97,6 +99,9 @@ func (s modelState) listNextStates() (states []modelState) {
 			addState(0, func(next *modelState) { next.roles[index], next.roles[predecessor] = 'v', 'o' })
 		case predecessor >= 0 && s.roles[predecessor] != 0:
 			addState(0, func(next *modelState) { next.removeMember(predecessor) })
+		}
+		if predecessor >= 0 && role != 'v' && s.roles[predecessor] != 0 { // The successor has too little memory.
+			addState(1, func(next *modelState) { next.predecessors[index] = 0; next.refusalCount++ })
 		}
 		// "member remove", with and without --deny.
 		if role != 0 && (role != 'v' || s.countVotes(^uint(0)) > 1 && s.isFileCurrent()) {
@@ -211,6 +216,18 @@ func (s modelState) buildReports(silentMask uint, silenceErr error) (reports []m
 	return reports
 }
 
+// eraseMajorityOfLogs leaves the log to a minority of voterCount voters. No more can have missed a change, unless a disk was rolled back.
+func eraseMajorityOfLogs(reports []memberReport, voterCount int) {
+	holderCount := (voterCount - 1) / 2
+	for index := range reports {
+		if report := &reports[index]; report.findRow(report.Name).IsVoter {
+			if holderCount--; holderCount < 0 {
+				report.rows = nil
+			}
+		}
+	}
+}
+
 // visitReachableStates calls visit for start and for every state that can follow it.
 func visitReachableStates(start modelState, visit func(modelState)) {
 	isVisited := map[modelState]bool{start: true}
@@ -230,6 +247,7 @@ func TestForceRecoverRefusesBesideSilentMajority(t *testing.T) {
 	type observation struct {
 		state      modelState // with the log's membership
 		silentMask uint
+		hasRefusal bool
 	}
 	silenceErr := errors.New("connection refused")
 	for roles, changeCount := range map[string]int{"v": 3, "vv": 3, "vvv": 3, "vvvv": 2, "vvvvv": 2, "vl": 2, "vvl": 2, "vvvl": 1} {
@@ -243,11 +261,16 @@ func TestForceRecoverRefusesBesideSilentMajority(t *testing.T) {
 					quorum, holderMask := current.countVotes(^uint(0))/2+1, current.findLogHolders(past)
 					observed := modelState{modelMembership: past.modelMembership, fileRoles: current.fileRoles, isDenied: current.isDenied, wasRemoved: current.wasRemoved}
 					for silentMask := range uint(1) << len(modelNames) {
-						if bits.OnesCount(silentMask) != quorum || current.countVotes(silentMask) != quorum || holderMask&^silentMask == 0 || isChecked[observation{observed, silentMask}] {
+						key := observation{observed, silentMask, current.refusalCount > past.refusalCount}
+						if bits.OnesCount(silentMask) != quorum || current.countVotes(silentMask) != quorum || holderMask&^silentMask == 0 || isChecked[key] {
 							continue
 						}
-						isChecked[observation{observed, silentMask}] = true
-						if reports := observed.buildReports(silentMask, silenceErr); findNewestLog(rejoin.Selection{}, reports).checkSilentMembers(reports) == nil {
+						isChecked[key] = true
+						reports := observed.buildReports(silentMask, silenceErr)
+						if key.hasRefusal {
+							eraseMajorityOfLogs(reports, past.countVotes(^uint(0)))
+						}
+						if findNewestLog(rejoin.Selection{}, reports).checkSilentMembers(reports) == nil {
 							t.Fatalf("accepted with log %q, store %q, file %q, removals %v and silent mask %07b",
 								past.modelMembership, current.modelMembership, current.fileRoles, current.wasRemoved, silentMask)
 						}
