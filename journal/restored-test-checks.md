@@ -65,6 +65,20 @@ None had been restored before release 0.10.0. A model ran each earlier bound on 
 - **`Lock`.** Both allowances came with the first history that had `Lock`, and the only later change made one stricter. `ErrLeaseUnconfirmed` is the documented result of a TTL without a renewal, which the faults cause.
   A client that never renews is left to the fault runner's `--leases`. A failed `Lock` may have put and deleted its key, and a failed `Unlock` may have been repeated.
 
+### A second review
+
+A model that had not written the changes read them, and every other change of an existing test in release 0.10.0.
+
+- **Checkpoint files: confirmed.** The number of runs follows the number of checkpoints, and the test now detects files that stay.
+- **The rejoin model: confirmed.** The exemption needs a damaged disk and an unverified one together, and the scripted schedule shows the loss.
+- **`Lock`: confirmed** by the history of both allowances. The allowance for `ErrLeaseUnconfirmed` also covers calls after the healing, once the lease's first TTL has passed.
+- **The polled watch: the old test was wrong.** consistency.md promises freshness only for a watch that starts with the state. That check stays, and one for split commits is new.
+- **`test_handler_resumes_interrupted_call` is weaker** than its first version of this release. Its last call may now fail with `RetryableError`. barriers.md allows that, but such a run shows nothing about the next round.
+- **`unpacked-arguments-lose-round`** now uses real signals in place of a forced one. It shows the bug by chance, so one passing run would not prove a fix.
+- **The other changes are as strict, or stricter.** The model of `force-recover` now calls only `checkSilentMembers`, so the count of answers can no longer hide a gap.
+- **Failures by chance.** `TestRateCoversEveryWritePath` passed 15 of 15 runs, and 15 of 15 on one core, mostly beside six busy loops. Its bound is a least duration, so only a change of a parent or of the leader could break it.
+  `version-gap` passed 35 fault runs, three at a time on two cores. A failed call's stale arrival could cause more than its 4 versions, but only the sum of all excuses counts.
+
 ## Failures outside CI in release 0.9.0
 
 | Failure | On the code of release 0.10.0 |
