@@ -235,12 +235,13 @@ void drain_all_contenders(void) {
 // Blocks on no lock, and ends no call. If a signal handler has interrupted the holder of state_mutex, no deletion can proceed.
 static void wait_for_exit_timeout(void) {
   if (exit_timeout_process != getpid()) return;
-  int64_t start_time = read_clock(), unlocked_time = start_time;
-  for (int64_t now = start_time; now - start_time < exit_timeout; now = read_clock()) {
+  // The attempts are counted, and not timed, since the process may be paused.
+  int failure_count = 0;
+  for (int64_t start_time = read_clock(); read_clock() - start_time < exit_timeout;) {
     if (pthread_mutex_trylock(&state_mutex) == 0) {
       pthread_mutex_unlock(&state_mutex);
-      unlocked_time = now;
-    } else if (now - unlocked_time >= MIN_LOCK_DRAIN_TIMEOUT) {
+      failure_count = 0;
+    } else if (++failure_count == MIN_LOCK_DRAIN_TIMEOUT / (DRAIN_POLL_MS * MILLISECOND)) {
       return;
     }
     poll(NULL, 0, DRAIN_POLL_MS);
