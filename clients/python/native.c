@@ -264,13 +264,6 @@ DEFINE_FUNCTION(await_removals) {
   Py_RETURN_NONE;
 }
 
-// Holds the GIL, so that no other thread frees a client meanwhile.
-DEFINE_FUNCTION(drain_all_contenders) {
-  (void)arguments;
-  drain_all_contenders();
-  Py_RETURN_NONE;
-}
-
 DEFINE_FUNCTION(new_session) {
   PyObject *owner = PyTuple_GetItem(arguments, 0);
   rootcast_client *client = PyCapsule_GetPointer(owner, CLIENT);
@@ -573,7 +566,6 @@ DEFINE_FUNCTION(unlock) {
 static PyMethodDef functions[] = {LIST_FUNCTION(dial),
                                   LIST_FUNCTION(close_client),
                                   LIST_FUNCTION(await_removals),
-                                  LIST_FUNCTION(drain_all_contenders),
                                   LIST_FUNCTION(new_session),
                                   LIST_FUNCTION(get_token),
                                   LIST_FUNCTION(parse_token),

@@ -16,7 +16,7 @@ import pytest
 
 import rootcast
 import rootcast.asyncio
-from cluster import Cluster, start_process, wait_until
+from cluster import Cluster, wait_until
 from rootcast import LATEST, BarrierAbortedError, Operation, Session
 
 KINDS = ["barrier", "fence", "allgather"]
@@ -282,34 +282,3 @@ def test_handler_resumes_interrupted_call(
     with pytest.raises((BarrierAbortedError, rootcast.RetryableError)):
         peer.allgather(name, 1, 2, b"", timeout=0.3) if kind == "allgather" else peer.barrier(name, 1, 2, timeout=0.3)
     assert kind != "fence" or session.get(counter, LATEST).value == b"2"
-
-
-def test_multiprocessing_child_ends_only_lock_calls_of_daemon_threads(
-    cluster: Cluster, session: Session, prefix: str
-) -> None:
-    script = """
-import multiprocessing, os, sys, threading, rootcast
-def wait_as_daemon(session, lease):
-    try:
-        session.lock(sys.argv[1] + "held", lease)
-    finally:
-        os._exit(3)
-def lock_after_return(session, lease):
-    threading.main_thread().join()
-    session.lock(sys.argv[1] + "free", lease)
-def run_child():
-    session = rootcast.Client().new_session()
-    arguments = session, session.resume_lease(session.grant_lease(60).id)
-    threading.Thread(target=wait_as_daemon, args=arguments, daemon=True).start()
-    while session.count(sys.argv[1], rootcast.LATEST) < 2:
-        pass
-    threading.Thread(target=lock_after_return, args=arguments).start()
-child = multiprocessing.get_context("fork").Process(target=run_child)
-child.start()
-child.join()
-sys.exit(child.exitcode)
-"""
-    with session.grant_lease(60) as lease, session.lock(prefix + "held", lease):
-        with start_process(sys.executable, "-c", script, prefix, endpoint=cluster.endpoints[0]) as process:
-            assert process.wait(50) == 0
-        assert [session.count(prefix + name, LATEST) for name in ("held/", "free/")] == [1, 1]

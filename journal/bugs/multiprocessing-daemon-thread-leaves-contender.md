@@ -3,7 +3,7 @@
 - **Found by:** a model testing release 0.10.0.
 - **Symptom:** the child ended normally while its daemon thread waited for a lock. The key stayed under the parent's lease.
 - **Cause:** `await_removals` waits only for the keys of failed calls, and the child's `os._exit` skips `drain_all_contenders`.
-- **Fix:** a child that has a daemon thread first joins its other threads, as `multiprocessing` would next, and then drains. So only the calls of daemon threads end, and they never return, as at the end of the interpreter.
-  A drain without the join would fail live calls, as in `c-exit-fails-waiting-thread`.
-- **Cost:** it calls the private `threading._shutdown`. Such a child prints an uncaught exception only after that join. With the start method `spawn`, an `atexit` handler's `lock` can get `ClosedError` from a client that was drained.
-- **Test:** the scenario of this name, and `test_multiprocessing_child_ends_only_lock_calls_of_daemon_threads`.
+- **Fix:** none. The child's finalizer runs while its other threads still can, so a drain there would fail their calls, as in `c-exit-fails-waiting-thread`.
+- **Attempt, undone.** The finalizer joined the other threads with `threading._shutdown`, drained, and blocked later lock calls. [A spawned child then hung](spawned-child-hangs-at-exit.md), which is worse than this bug.
+  Exempting those children failed too, since [a child cannot read its own start method](changed-start-method-leaves-contender.md).
+- **Test:** the scenario `multiprocessing-daemon-thread-leaves-contender`.

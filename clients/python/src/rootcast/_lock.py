@@ -4,7 +4,6 @@ import contextlib
 import functools
 import os
 import sys
-import threading
 from collections.abc import Callable
 
 from . import _native
@@ -17,35 +16,12 @@ from ._types import Condition
 _ABANDON_TIMEOUT = 2
 
 
-# The ID of the multiprocessing child that has ended its lock calls.
-_drained_process_id = 0
-
-
 @functools.cache
 def await_removals_at_exit(_process_id: int) -> None:
-    """Make a multiprocessing child delete the keys of failed and unfinished calls. Its os._exit runs no destructor."""
-    util, package = sys.modules.get("multiprocessing.util"), sys.modules.get("multiprocessing")
-    # A spawned child ends as any program does, and may run atexit handlers after the finalizers.
-    if util and package and package.parent_process() and package.get_start_method(allow_none=True) != "spawn":
-        util.Finalize(None, _drain_contenders, exitpriority=-sys.maxsize)
-
-
-def _drain_contenders() -> None:
-    global _drained_process_id
-    has_daemon_thread = any(thread.daemon for thread in threading.enumerate())
-    if has_daemon_thread:
-        # This joins the other threads. multiprocessing calls it too, but possibly only after its finalizers.
-        threading._shutdown()  # type: ignore[attr-defined]
-    _native.await_removals()
-    if has_daemon_thread:
-        _drained_process_id = os.getpid()
-        _native.drain_all_contenders()
-
-
-def suspend_thread_at_exit() -> None:
-    """Never return to a daemon thread after _drain_contenders, as at the end of the interpreter."""
-    if _drained_process_id == os.getpid() and threading.current_thread() is not threading.main_thread():
-        threading.Event().wait()
+    """Make a child of multiprocessing wait for the deletion of abandoned keys. Its os._exit runs no destructor."""
+    util = sys.modules.get("multiprocessing.util")
+    if util and sys.modules["multiprocessing"].parent_process():
+        util.Finalize(None, _native.await_removals, exitpriority=-sys.maxsize)
 
 
 class Lock:

@@ -8,7 +8,7 @@ from typing import TypeVar, cast
 
 from . import _native
 from ._lease import Lease
-from ._lock import Lock, await_removals_at_exit, suspend_thread_at_exit
+from ._lock import Lock, await_removals_at_exit
 from ._results import call_once
 from ._rounds import RoundCall
 from ._token import Token
@@ -297,7 +297,6 @@ class Session:
         if not isinstance(lease, Lease):
             raise TypeError(f"lease has type {type(lease)}: expected rootcast.Lease")
         await_removals_at_exit(os.getpid())
-        suspend_thread_at_exit()
         acquired: dict[None, tuple[bytes, int]] = {}
         arguments = self._handle, self._select_timeout(timeout), name, lease._get_handle()
         try:
@@ -305,7 +304,6 @@ class Session:
         except BaseException:
             if acquired:  # A signal handler has raised.
                 Lock(*acquired[None], lease, self._unlock_key)._abandon()
-            suspend_thread_at_exit()
             raise
 
     def _unlock_key(self, key: bytes, timeout: float | None) -> Token:
