@@ -40,7 +40,7 @@ A replacement that the leader refuses [leaves no record and no listed voter](bug
 `force-recover` must not run beside a serving majority. Six bugs of that check came from taking a machine's role from one stale record. `checkSilentMembers` now compares two bounds:
 
 - **The silent votes, from above.** Every listed machine that does not answer, whatever its role. A voter and its successor share a vote if a majority of the voters record that. Plain learners are exempt only if the most recent log has exactly the file's members and roles, with no change under way.
-- **The voters, from below.** Those of that log that the file lists, without an outgoing one, and without names whose removal is recorded.
+- **The voters, from below.** Those of that log that the file lists, without an outgoing one, and without names whose removal is recorded. A removal also records the names that [have lost their votes](bugs/force-recover-misses-removed-spare.md) by then.
 
 | Option | Outcome |
 |---|---|
@@ -51,5 +51,5 @@ A replacement that the leader refuses [leaves no record and no listed voter](bug
 
 `TestForceRecoverRefusesBesideSilentMajority` builds its reports with the members' function, and includes plain learners, their promotion and their replacement. It fails with the previous check, on both the outgoing voter and the learner.
 Two larger starts (three voters, with one learner and two changes, or two learners and one) passed once, with 2.7 million cases, and are omitted for their 27 s.
-It still assumes a current cluster file and credentials directory, that an interrupted replacement is repeated before a voter is removed,
+It still assumes a current cluster file and credentials directory,
 and that no disk is rolled back across [the end of a replacement whose two members both vote later](bugs/force-recover-trusts-refused-pair.md).

@@ -10,12 +10,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holloway.example/rootcast/internal/model/admin"
 	"holloway.example/rootcast/internal/node/config"
 )
 
 // A change record is an empty file beside the administrator's credentials. It holds what the cluster file cannot, since release 0.9.0 refuses new keys.
 const (
-	// removalSuffix follows a member's name from the start of its removal until a command has made it a voter again. An old log's vote for that name may be gone.
+	// removalSuffix follows a member's name from the start of its removal, or of a voter's while it has no vote,
+	// until a command has made it a voter again. An old log's vote for that name may be gone.
 	removalSuffix = ".removed"
 	// replacementInfix joins NEW and OLD until "member replace" has ended.
 	replacementInfix = ".replaces_"
@@ -65,6 +67,19 @@ func (r changeRecords) recordRemoval(name string) (isNew bool) {
 	return err == nil && r.createRecord(name+removalSuffix)
 }
 
+// recordLostVotes records the removal of name, and returns the names whose records are new. If name has a vote or may get one,
+// that vote may be from any listed member that roles shows without one. Afterwards, every possible voter without a record is a voter.
+func (r changeRecords) recordLostVotes(name string, roles admin.ChangeProgress) (newNames []string) {
+	canVote := slices.Contains(roles.Voters, name) || slices.Contains(roles.Spares, name)
+	for _, member := range r.cluster.Members {
+		hasVote := slices.Contains(roles.Voters, member.Name) && member.Name != roles.Outgoing
+		if (member.Name == name || canVote && !hasVote && (!member.IsLearner || member.IsSpare)) && r.recordRemoval(member.Name) {
+			newNames = append(newNames, member.Name)
+		}
+	}
+	return newNames
+}
+
 // recordReplacement ignores an oldName that the cluster file lacks.
 func (r changeRecords) recordReplacement(oldName, name string) {
 	if _, err := r.cluster.FindMember(oldName); err == nil {
@@ -80,8 +95,10 @@ func (r changeRecords) recordAddition(name string) {
 }
 
 // recordVoter deletes the record of name's removal, unless name may have its vote from a replaced member that the cluster file still lists.
-func (r changeRecords) recordVoter(name string) {
-	if !slices.ContainsFunc(r.cluster.Members, func(member config.Member) bool { return r.findPredecessor(member.Name) != "" }) {
+// It first records each other member from which name may have its vote.
+func (r changeRecords) recordVoter(name string, roles admin.ChangeProgress) {
+	if r.hasRecord(name+removalSuffix) && !slices.ContainsFunc(r.cluster.Members, func(member config.Member) bool { return r.findPredecessor(member.Name) != "" }) {
+		r.recordLostVotes(name, roles)
 		r.deleteRecord(name + removalSuffix)
 	}
 }

@@ -74,7 +74,7 @@ to repeat. The other nodes learn of the member from the store.`,
 			return err
 		}
 		if slices.Contains(result.Voters, added.Name) {
-			records.recordVoter(added.Name)
+			records.recordVoter(added.Name, result.ChangeProgress)
 		}
 		var note string
 		if added.IsSpare && slices.Contains(result.Voters, added.Name) {
@@ -129,7 +129,7 @@ OLD: repeat the command to deny OLD, or remove NEW to withdraw the replacement b
 		}
 		records.deleteRecord(successor.Name + replacementInfix + oldName)
 		if slices.Contains(result.Voters, successor.Name) {
-			records.recordVoter(successor.Name)
+			records.recordVoter(successor.Name, result.ChangeProgress)
 		}
 		// A replacement that began below feature level 8 is not recorded, so a removal of the old member ends it.
 		if !successor.IsLearner && !slices.Contains(result.Voters, successor.Name) && !slices.Contains(result.Spares, successor.Name) {
@@ -205,19 +205,22 @@ func removeMember(ctx context.Context, command *cobra.Command, admin *adminclien
 		return adminclient.ChangeResult{}, err
 	}
 	// A command that reaches no leader must leave no record, even if a signal ends it.
-	if _, err := admin.ReadRoles(ctx); err != nil {
+	roles, err := admin.ReadRoles(ctx)
+	if err != nil {
 		return adminclient.ChangeResult{}, err
 	}
 	remove, oldName := admin.RemoveMember, records.findPredecessor(name)
 	if oldName != "" {
 		remove = admin.WithdrawReplacement
 	}
-	isNewRemoval := records.recordRemoval(name)
+	recordedNames := records.recordLostVotes(name, roles)
 	result, err := remove(ctx, name, newWaitReporter(command))
 	if err == nil {
 		records.deleteReplacements(name)
-	} else if isNewRemoval && !errors.Is(err, kv.ErrOutcomeUnknown) {
-		records.deleteRecord(name + removalSuffix)
+	} else if !errors.Is(err, kv.ErrOutcomeUnknown) {
+		for _, recordedName := range recordedNames {
+			records.deleteRecord(recordedName + removalSuffix)
+		}
 	}
 	if errors.Is(err, adminclient.ErrLateWithdrawal) {
 		err = fmt.Errorf(`nothing changed: %w; finish it with "rootcast member replace %s %s", and then remove or replace that voter`, err, oldName, name)

@@ -22,7 +22,7 @@ It fails with the first fix, with the rule of release 0.9.0, which counted pendi
 | Discount a silent learner that has no predecessor in any log | A later `member replace` can give it the vote of an answering member |
 | Undo the first fix | Refuses the recorded replacement too, and still accepts beside two replacements that the leader has completed |
 
-**Assumptions,** because the file is the only evidence that cannot be old. An interrupted replacement is repeated before another voter is removed, and the command has the [records of removals](force-recover-counts-removed-voter.md).
+**Assumptions,** because the file is the only evidence that cannot be old. The command has the [records of removals](force-recover-counts-removed-voter.md).
 
 **Cost:** the command refuses beside a machine of an unfinished `member add` and another silent voter of three, as release 0.9.0 does. It also refuses if the most recent log predates so many of the file's voters that the silent ones could be a majority, which that release accepted.
 An empty member at a silent address ends either refusal.

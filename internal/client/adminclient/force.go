@@ -142,7 +142,7 @@ type memberReport struct {
 	// brokerGeneration is 0 if the member has none.
 	brokerGeneration uint64
 	hasDenial        bool // the cluster file denies earlier certificates of its name
-	// wasRemoved means that a command has begun to remove a member of its name, and none has made that a voter since.
+	// wasRemoved means that a command has begun to remove a member of its name, or one that may have had its vote, and none has made that a voter since.
 	wasRemoved bool
 	err        error
 }

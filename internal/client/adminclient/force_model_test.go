@@ -50,6 +50,15 @@ func (s *modelState) removeMember(index int) {
 	s.roles[index], s.predecessors[index] = 0, 0
 }
 
+// recordLostVotes mirrors the function of that name in package cli.
+func (s *modelState) recordLostVotes() {
+	for index, fileRole := range s.fileRoles {
+		if s.roles[index] != 'v' && fileRole != 0 && fileRole != 'l' {
+			s.wasRemoved[index] = true
+		}
+	}
+}
+
 // raiseFileRole gives role to a plain learner, and to its successor if that is one too.
 func (s *modelState) raiseFileRole(index int, role modelRole) {
 	s.fileRoles[index] = role
@@ -83,7 +92,7 @@ func (s modelState) listNextStates() (states []modelState) {
 				next.fileRoles[index], next.isDenied[index], next.wasRemoved[index] = 0, true, true
 			})
 		case role == 'v' && s.wasRemoved[index] && !s.hasUnfinishedReplacement(): // The command that has added it again ends.
-			addState(0, func(next *modelState) { next.wasRemoved[index] = false })
+			addState(0, func(next *modelState) { next.recordLostVotes(); next.wasRemoved[index] = false })
 		case role == 0 && (s.wasRemoved[index] || index == s.findUnusedName()):
 			addState(1, func(next *modelState) { next.roles[index], next.fileRoles[index] = 'l', 'v' })
 			addState(1, func(next *modelState) { next.roles[index], next.fileRoles[index] = 's', 's' })
@@ -104,10 +113,13 @@ func (s modelState) listNextStates() (states []modelState) {
 			addState(1, func(next *modelState) { next.predecessors[index] = 0; next.refusalCount++ })
 		}
 		// "member remove", with and without --deny.
-		if role != 0 && (role != 'v' || s.countVotes(^uint(0)) > 1 && s.isFileCurrent()) {
+		if role != 0 && (role != 'v' || s.countVotes(^uint(0)) > 1) {
 			for _, shouldDeny := range []bool{false, true} {
 				addState(1, func(next *modelState) {
 					next.removeMember(index)
+					if role != 'l' {
+						next.recordLostVotes()
+					}
 					if next.wasRemoved[index] = true; shouldDeny {
 						next.fileRoles[index], next.isDenied[index] = 0, true
 					}
@@ -141,19 +153,6 @@ func (s modelState) hasUnfinishedReplacement() bool {
 		}
 	}
 	return false
-}
-
-// isFileCurrent reports whether the cluster file has the result of every replacement and of every promotion of a spare.
-func (s modelState) isFileCurrent() bool {
-	for index, role := range s.roles {
-		if role == 'l' && s.fileRoles[index] != 'l' {
-			role = 'v'
-		}
-		if s.fileRoles[index] != role && (role != 0 || !s.wasRemoved[index]) {
-			return false
-		}
-	}
-	return true
 }
 
 func (s modelState) findUnusedName() int {
