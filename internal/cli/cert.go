@@ -96,7 +96,7 @@ A denial cannot be withdrawn. A later "cert issue NAME" makes a certificate that
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), denyTimeout)
 			defer cancel()
-			authority, err := adminclient.LoadWithAuthority(ctx, clusterFile)
+			authority, err := adminclient.LoadWithAuthority(ctx, clusterFile, nil)
 			if err == nil {
 				if err = authority.DenyInStore(ctx, names); err != nil && !errors.Is(err, kv.ErrInvalidArgument) {
 					command.PrintErrf("Warning: %v\n", err)

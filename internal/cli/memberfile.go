@@ -133,10 +133,9 @@ func denyRemovedMember(ctx context.Context, command *cobra.Command, admin *admin
 	}
 	var authority *adminclient.Client
 	if err == nil {
-		authority, err = adminclient.LoadWithAuthority(ctx, clusterFile)
+		authority, err = adminclient.LoadWithAuthority(ctx, clusterFile, admin)
 	}
 	if err == nil {
-		authority.BindToStoreOf(admin)
 		err = authority.DenyInStore(ctx, []string{name})
 	}
 	if err != nil {

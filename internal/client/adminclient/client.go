@@ -34,6 +34,8 @@ type Client struct {
 	replyTimeout time.Duration
 	// boundStore, unless zero, is the only store that may execute a request.
 	boundStore kv.StoreID
+	// isStandaloneDenial means that the client denies certificates, and follows no change of the members.
+	isStandaloneDenial bool
 	// removedNames is the argument of ForceRecover.
 	removedNames []string
 	// memberIndex is the member that callLeader asks first. It follows redirects, and advances past each one that fails.
@@ -185,7 +187,8 @@ func (c *Client) callMember(ctx context.Context, target config.Member, request a
 		stream.stallTimeout, stream.disconnectCode = changeReplyTimeout, kv.CodeUnavailable
 	}
 	stream.sendFrame(encodeFrame(nil, frame))
-	if isPolicyRead(request) && !frame.Condition.NeedsSeveralVoters && c.expectsSeveralVoters() {
+	selectsStore := isPolicyRead(request) || c.isStandaloneDenial && request == admin.RosterRequest{}
+	if selectsStore && !frame.Condition.NeedsSeveralVoters && c.expectsSeveralVoters() {
 		return c.receiveUnconditionalReply(ctx, stream, receive)
 	} else if err = stream.receiveAll(receive); err == nil {
 		c.followStamp(ctx, target, stream.receiveStamp())

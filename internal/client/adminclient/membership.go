@@ -103,9 +103,6 @@ func (c *Client) bindStore() {
 	}
 }
 
-// BindToStoreOf confines c to the store in which other has changed the members.
-func (c *Client) BindToStoreOf(other *Client) { c.boundStore = cmp.Or(other.boundStore, c.boundStore) }
-
 // completeChange repeats request until it is complete.
 func (c *Client) completeChange(ctx context.Context, request admin.Request, reportWait WaitReporter) (ChangeResult, error) {
 	c.replyTimeout = changeReplyTimeout

@@ -1,6 +1,7 @@
 package adminclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -71,6 +72,8 @@ func (c *Client) buildCondition(request admin.Request) admin.StoreCondition {
 		switch request.(type) {
 		case timedPreparation, admin.ChangePolicyRequest, admin.ReadPolicyRequest, admin.BackupRequest: // A sole voter must accept those that add the others.
 			condition.NeedsSeveralVoters = c.expectsSeveralVoters()
+		case admin.DenyRequest:
+			condition.NeedsSeveralVoters = c.isStandaloneDenial && c.expectsSeveralVoters()
 		}
 	}
 	return condition
@@ -148,7 +151,8 @@ func (c *Client) ListMemberNames(ctx context.Context) ([]string, error) {
 
 // LoadWithAuthority returns a Client that authenticates with the authority's key, so it works without a valid admin.pem.
 // It applies no denial to the members, because the leader may be the subject of DenyInStore. It fails unless the store supports that call.
-func LoadWithAuthority(ctx context.Context, clusterFile string) (*Client, error) {
+// remover, unless nil, has removed a member, and confines the client to the store in which it did.
+func LoadWithAuthority(ctx context.Context, clusterFile string, remover *Client) (*Client, error) {
 	cluster, err := config.Load(clusterFile)
 	if err != nil {
 		return nil, err
@@ -162,11 +166,15 @@ func LoadWithAuthority(ctx context.Context, clusterFile string) (*Client, error)
 		return nil, err
 	}
 	c := New(cluster, issued)
+	c.isStandaloneDenial = remover == nil
 	if reports := c.collectReports(ctx); !slices.ContainsFunc(reports, func(report memberReport) bool { return report.err == nil }) {
 		return nil, fmt.Errorf("no member answers (%s: %w)", reports[0].Name, reports[0].err)
 	}
 	if _, err := c.ListMemberNames(ctx); err != nil {
 		return nil, err
+	}
+	if remover != nil {
+		c.boundStore = cmp.Or(remover.boundStore, c.boundStore)
 	}
 	return c, nil
 }
