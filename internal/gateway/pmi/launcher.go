@@ -86,6 +86,8 @@ type JobError struct {
 	Reason    string `json:"reason"`
 	// IsPreemption means that a launcher got SIGTERM, and that all ranks get the grace period.
 	IsPreemption bool `json:"is_preemption,omitempty"`
+	// IsInterrupted means that the launcher had SIGINT or SIGHUP when it committed the failure. Release 0.9.0 ignores it.
+	IsInterrupted bool `json:"is_interrupted,omitempty"`
 }
 
 func (e *JobError) Error() string {

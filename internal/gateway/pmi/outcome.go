@@ -7,6 +7,7 @@ package pmi
 //   - A launcher whose rank died of SIGTERM waits for a preemption. Meanwhile its claim in pmi/reserve makes the others wait for its commit.
 //   - A preempted launcher commits the key before the barrier pmi/done. The job has succeeded if the key is absent after it.
 //   - A launcher whose ranks have exited only requests a preemption, in pmi/reserve. One that still has ranks commits it.
+//   - A failure that is committed after SIGINT or SIGHUP ends the grace period of a launcher whose preemption has lost the commit.
 //   - A launcher deletes its node key once it knows the failure and, in a preempted job, its processes have ended.
 //     The author of pmi/abort keeps it until no node key is left.
 //     So a node key that is gone while its lease lives means that the job was canceled, which also ends a grace period.
@@ -49,6 +50,9 @@ func (l *launcher) applyFailure(value []byte) *JobError {
 	failure := new(JobError)
 	if json.Unmarshal(value, failure) != nil || failure.Status < 1 || failure.Status > 255 {
 		failure = l.convertToJobError(fmt.Errorf("key %q was set to %.256q", l.formatName("abort"), value))
+	}
+	if failure.IsInterrupted {
+		l.endGracePeriod()
 	}
 	if failure.IsPreemption {
 		l.preemptJob(failure)
@@ -216,7 +220,9 @@ func (l *launcher) publishFailure(ctx context.Context) (*JobError, error) {
 		conditions = append(conditions, l.requireNoClaim())
 	}
 	for ; ; conditions = membership {
-		operations := []client.Operation{client.DeleteOperation(reserveKey), l.newPutOperation("abort", encodeFailure(*failure))}
+		published := *failure
+		published.IsInterrupted = l.interrupted.Err() != nil
+		operations := []client.Operation{client.DeleteOperation(reserveKey), l.newPutOperation("abort", encodeFailure(published))}
 		_, err := l.session.Commit(ctx, client.Txn{Conditions: conditions, Operations: operations})
 		if err == nil {
 			return failure, nil
@@ -325,9 +331,11 @@ func (l *launcher) isCanceled(ctx context.Context) bool {
 }
 
 // waitForNodeKeyDeletion returns once every launcher has read pmi/abort or lost its lease.
+// After an interrupt, it leaves half of cleanupTimeout for the cancellation, because a node keeps its key during a grace period.
 func (l *launcher) waitForNodeKeyDeletion(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer context.AfterFunc(l.interrupted, func() { time.AfterFunc(cleanupTimeout/2, cancel) })()
 	// The ring of watches has ended.
 	for index := 0; index < l.Layout.nodeCount; index += client.MaxReadKeys {
 		l.monitors.Go(func() { l.expireSuspendedNodes(ctx, index, min(client.MaxReadKeys, l.Layout.nodeCount-index)) })
