@@ -1,6 +1,10 @@
 package client
 
 import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -58,5 +62,47 @@ func TestOnlyAllgatherWithoutSavedRoundSendsReceipt(t *testing.T) {
 		_, err = session.Put(ctx, "follows the receipt", nil)
 		expectError(t, err, nil)
 		expectEqual(t, "count of receipts", len(getRequests[*wire.GatherReceipt](broker)), expectedCount)
+	}
+}
+
+// A second key would need quota for a second copy of the value.
+func TestAllgatherRepeatedBeforeArrivalPutsTheSameKey(t *testing.T) {
+	t.Parallel()
+	for name, lostType := range map[string]wire.Type{"lost commit": wire.TypeCommit, "lost lookup": wire.TypeReadIndex} {
+		t.Run(name, func(t *testing.T) {
+			var cancelCall atomic.Pointer[context.CancelFunc]
+			broker := startBroker(t, func(request wire.Message) wire.Message {
+				switch lookup, isLookup := request.(*wire.ReadIndex); {
+				case request.Type() == lostType && (!isLookup || lookup.Barrier != "") && cancelCall.Load() != nil:
+					(*cancelCall.Load())()
+					return nil
+				case request.Type() == wire.TypeList:
+					key := kv.FormatGatherKey(kv.FormatGatherBarrier("a"), 1)
+					return &wire.ListReply{Version: 9, Entries: []wire.ListEntry{{Key: []byte(key), Item: newInlineItem("value")}}}
+				case request.Type() == wire.TypeGatherReceipt:
+					return nil
+				}
+				return releaseEveryRank(request)
+			})
+			session := dialSession(t, broker)
+			// The last call is that of the next round.
+			for _, isCanceled := range []bool{true, true, false, false} {
+				ctx, cancel := context.WithCancel(newContext(t, testTimeout))
+				if cancelCall.Store(nil); isCanceled {
+					cancelCall.Store(&cancel)
+				}
+				_, err := session.Allgather(ctx, "a", 0, 1, []byte("value"))
+				cancel()
+				expectEqual(t, "failure of the call", err != nil, isCanceled)
+			}
+			var keys []string
+			for _, commit := range getRequests[*wire.Commit](broker) {
+				_, key, _ := strings.Cut(string(commit.Body), kv.FormatGatherBarrier("a"))
+				keys = append(keys, key)
+			}
+			expectEqual(t, "count of commits", len(keys), 4)
+			expectEqual(t, "count of keys in the first round", len(slices.Compact(slices.Clone(keys[:3]))), 1)
+			expectEqual(t, "reuse of the key in the next round", keys[3] == keys[0], false)
+		})
 	}
 }

@@ -15,7 +15,7 @@ struct barrier {
   rootcast_bytes name, printed_name;
   int rank, size;
   // These are a joined_round, and the ticket of a call that resumes none.
-  uint64_t position, ticket, new_ticket;
+  uint64_t position, ticket, value_ticket, new_ticket;
   bool is_since;
   uint64_t outcome, version, round_size;
   // A wire.Fence followed since_version. If has_fence_reply is set, its writes were applied and it arrived at fence_position.
@@ -32,11 +32,14 @@ static void try_acquire_round(struct barrier *barrier) {
   barrier->position = joined.position;
   barrier->ticket = joined.ticket;
   barrier->is_since = joined.is_since;
+  barrier->value_ticket = joined.value_ticket;
+  if (joined.value_ticket != 0) barrier->new_ticket = joined.value_ticket;
 }
 
 // Joins the round at position, which the rank's next call resumes unless this one resolves it.
 static void keep_round(struct barrier *barrier, uint64_t position, bool is_since) {
   if (barrier->ticket == 0) barrier->ticket = barrier->new_ticket;
+  barrier->value_ticket = 0;
   barrier->position = position;
   barrier->is_since = is_since;
   barrier->is_resolved = false;
@@ -182,6 +185,7 @@ void append_fence_arrival(struct buffer *frame, struct barrier *barrier, const s
 void take_fence_arrival(struct decoder *reply, struct barrier *barrier, bool is_applied) {
   barrier->fence_position = take_uint(reply);
   if (is_applied) take_outcome(reply, barrier);
+  if (is_applied) barrier->value_ticket = 0;
   barrier->has_fence_reply = is_applied;
 }
 
@@ -254,7 +258,8 @@ static void reset_barrier(struct barrier *barrier, struct call *call, struct rou
 }
 
 static void release_joined_round(const struct barrier *barrier) {
-  release_round(barrier->round_call, (struct joined_round){barrier->position, barrier->ticket, barrier->is_since});
+  release_round(barrier->round_call,
+                (struct joined_round){barrier->position, barrier->ticket, barrier->value_ticket, barrier->is_since});
 }
 
 // Passes the state of the round to the session. Returns the round's outcome if the call has one, or else the status of result.
@@ -379,11 +384,14 @@ static rootcast_status contribute_value(struct barrier *barrier, char *key, root
     rootcast_operation put = {.kind = (rootcast_operation_kind)OPERATION_PUT_GATHERED,
                               .key = {key, barrier->name.size + GATHER_KEY_SUFFIX_BYTES},
                               .value = value};
+    bool has_earlier_key = barrier->value_ticket != 0;
+    if (barrier->ticket == 0) barrier->value_ticket = ticket; // before the commit, which a nested call can complete
     rootcast_status status = commit_before_barrier(barrier, (rootcast_txn){.operations = &put, .operation_count = 1}, &written);
     if (status == ROOTCAST_OUTCOME_UNKNOWN) {
       if (barrier->call->is_canceled || barrier->call->session->client->is_closed) return describe_call_end(barrier->call);
       return abort_with_cause(barrier, "may lack the value");
     }
+    if (status != ROOTCAST_OK && !has_earlier_key) barrier->value_ticket = 0;
     RETURN_IF_ERROR(status);
   }
   return pass_barrier(barrier, written.store, token);

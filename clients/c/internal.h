@@ -173,6 +173,8 @@ rootcast_status advance_session(rootcast_session *session, rootcast_token token)
 // The round that a rank joined. ticket is zero if there is none.
 struct joined_round {
   uint64_t position, ticket;
+  // If ticket is zero, an allgather's value may be stored under this ticket, which no arrival has used. The next call reuses it.
+  uint64_t value_ticket;
   bool is_since; // position is the version of a wire.ResumeSince
 };
 

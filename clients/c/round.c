@@ -150,7 +150,8 @@ void close_round_call(const struct round_call *call) {
   struct round *round = call->round;
   pthread_mutex_lock(&state_mutex);
   bool is_unused = --round->reference_count == 0;
-  if (is_unused && !round->has_outcome && round->joined.ticket == 0) unlist_round(call->session, round);
+  bool has_ticket = round->joined.ticket != 0 || round->joined.value_ticket != 0;
+  if (is_unused && !round->has_outcome && !has_ticket) unlist_round(call->session, round);
   is_unused &= !round->is_listed;
   pthread_mutex_unlock(&state_mutex);
   if (is_unused) free_round(round);

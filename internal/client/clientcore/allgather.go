@@ -58,6 +58,8 @@ func (a *Allgather) runRound(ctx context.Context, runFence FenceRunner) ([][]byt
 			return nil, err
 		}
 	}
+	// The key of an earlier call is overwritten, so that the quota needs no space for a second one.
+	hasEarlierKey := barrier.takeValueTicket()
 	var operations []kv.Operation
 	if barrier.lookupReply.Outcome == 0 {
 		key := kv.FormatGatherKey(name, uint64(wire.NewCaller(uint32(rank), barrier.round.ticket)))
@@ -69,7 +71,11 @@ func (a *Allgather) runRound(ctx context.Context, runFence FenceRunner) ([][]byt
 	}
 	fence.isIdempotent = true
 	token, err := runFence(ctx, fence)
-	if errors.Is(err, kv.ErrOutcomeUnknown) {
+	isUncertain := errors.Is(err, kv.ErrOutcomeUnknown)
+	if err != nil && (isUncertain || fence.areWritesApplied || hasEarlierKey) {
+		barrier.keepValueTicket()
+	}
+	if isUncertain {
 		aborted := newBarrierError(name, fmt.Sprintf("may lack the value of rank %d: %v", rank, err), new(wire.Missing))
 		aborted.contextErr = ctx.Err()
 		return nil, aborted

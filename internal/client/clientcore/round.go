@@ -27,6 +27,8 @@ type joinedRound struct {
 type roundRecord struct {
 	round          joinedRound
 	referenceCount int
+	// valueTicket is nonzero if a failed allgather may have stored its value under this ticket, which no arrival has used.
+	valueTicket uint64
 }
 
 // ensureRecord returns the listed record of key, which it creates if there is none. The caller holds mutex.
@@ -80,6 +82,26 @@ func (b *Barrier) replaceRound(replaced, round joinedRound) joinedRound {
 	return b.record.round
 }
 
+// takeValueTicket moves the record's valueTicket to a call that resumes no round, and reports whether there was one.
+func (b *Barrier) takeValueTicket() bool {
+	b.session.mutex.Lock()
+	defer b.session.mutex.Unlock()
+	if b.record.valueTicket == 0 || b.resumption.Kind != 0 {
+		return false
+	}
+	b.round.ticket, b.record.valueTicket = b.record.valueTicket, 0
+	return true
+}
+
+// keepValueTicket passes the ticket of a failed call to the next one, unless the rank may have arrived with it.
+func (b *Barrier) keepValueTicket() {
+	b.session.mutex.Lock()
+	defer b.session.mutex.Unlock()
+	if !b.wasSent && b.resumption.Kind == 0 && b.record.round.kind == 0 {
+		b.record.valueTicket = b.round.ticket
+	}
+}
+
 // Finish ends the call. It must run immediately before the caller gets the result: for a pipelined call, before its callback.
 func (b *Barrier) Finish() {
 	s, record := b.session, b.record
@@ -89,7 +111,7 @@ func (b *Barrier) Finish() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	record.referenceCount--
-	isUnused := record.referenceCount == 0 && record.round.kind == 0
+	isUnused := record.referenceCount == 0 && record.round.kind == 0 && record.valueTicket == 0
 	if (b.isResolved || isUnused) && s.rounds[b.key] == record {
 		if delete(s.rounds, b.key); len(s.rounds) == 0 {
 			s.rounds = nil
