@@ -33,7 +33,8 @@ or starts with a quote, is printed as a quoted string. --json also prints a toke
 that covers every participant's earlier writes.
 
 With a session file, running the command again after a timeout or a crash resumes
-its round. The values of a completed round last for about 10 s.`,
+its round. The store then retains a completed round's values, within its memory
+limit, until the next round of NAME ends or a prefix of NAME is deleted.`,
 		Example: `  mapfile -t addresses < <(rootcast allgather job/42/1/addresses --rank "$rank" --size 64 "$HOSTNAME:5000")`,
 		Args:    requireArguments(1, 2),
 	}
