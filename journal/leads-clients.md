@@ -35,6 +35,7 @@ A model checked these on release 0.10.0. *Tried* means that it ran something. *R
 | An unpolled `Pipeline` holds its broker's input memory | Read: it counts as a paused sender, which [no longer delays renewals](bugs/paused-writer-expires-go-lease.md). Not run |
 | An exact read that reuses a pin keeps its version for only 14 s | Read: true. A broker reuses a renewal for 1 s, and the manual counts 15 s from that renewal |
 | A client that sends 960 kB of reads before it reads blocks | [Fixed](bugs/client-blocks-before-it-reads.md) |
+| A signal handler's `sys.exit` during `with session.lock(...)` leaves the key | Tried, and not fixed: an exception that is injected at the entry of `Lock.__enter__`, `__exit__`, `unlock` or `_unlock_key` leaves the lock held until its lease ends. One in `Lock.__init__` does not. CPython can run a handler at the entry of any Python function, so a fix needs a context manager in C |
 | The C library aborts if `malloc` fails | Read: still true, and c.md states it. A leaf's memory bound was not examined here |
 | `test_polled_watch_completes_batch` failed once | Tried: it failed again, with a batch of four of its five commits. Read: only a watch's state must be as new as the session, so the test was wrong for its watch of changes. It now takes several batches of those |
 
@@ -44,6 +45,7 @@ A model checked these on release 0.10.0. *Tried* means that it ran something. *R
 |---|---|
 | `--previous-output received` is ignored if the mark is empty | Tried: after `barrier \| true`, it joined the next round |
 | A command that cannot save its token lets the next read older data | [Fixed](bugs/full-disk-during-put-lets-session-read-older.md) |
+| A session file that is replaced by an older empty one takes the tokens of `FILE.unsaved` | Tried, and not fixed: after such a rename, with another store's token in `FILE.unsaved`, `get` fails with "wrong store". It succeeds after `touch FILE`. `predatesUnsavedTokens` compares modification times. The change time would detect a replacement, but `chmod` would then discard the tokens |
 | A program outlives its lease if both processes are killed, at a group signal at its start, or after `lease revoke` | Read: still true, and command-line.md states each. `lock` [watches its key](bugs/lock-holder-ignores-loss-of-its-key.md) |
 | A preempted job misses SIGTERM, which also failed a run of CI | [Fixed](sigterm-without-stopping.md). Tried: `group-change-misses-sigterm` passed |
 | A worker misses SIGTERM if neither limit can hold a mark | [Fixed](bugs/unmarked-responder-hides-new-workers.md) for real values of both. It reproduces for a job of another group, and is a known issue |
