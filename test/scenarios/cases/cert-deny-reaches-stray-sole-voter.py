@@ -16,6 +16,7 @@ with Machines("kv1", "kv2", "kv3") as store:
     kv1, kv2, kv3 = store.members
     store.start_store()
     assert wait_until(lambda: '"feature_level":8' in store.run_client(0, "status", "--json")[1].replace(" ", ""), 20)
+    store.require_success(1, "put", "job/1/before", "1")  # A broker that has had no store adopts that of kv1.
     store.kill_nodes(kv2, kv3)
     store.replace_disks(kv1)
     if "--control" not in sys.argv:
