@@ -317,7 +317,8 @@ func (r *memberReport) isPendingOnMajority(successor kv.MemberStatus, reports []
 		}
 		voterCount++
 		if slices.ContainsFunc(reports, func(report memberReport) bool {
-			return report.Name == row.Name && report.findRow(report.Name).LogEnd.StoreID == r.findRow(r.Name).LogEnd.StoreID &&
+			own := report.findRow(report.Name)
+			return report.Name == row.Name && !own.IsMembershipLearned && own.LogEnd.StoreID == r.findRow(r.Name).LogEnd.StoreID &&
 				report.findRow(successor.Name).Predecessor == successor.Predecessor
 		}) {
 			recordCount++

@@ -84,6 +84,7 @@ func (c *Collector) describeMember() kv.MemberStatus {
 	}
 	status.CurrentGeneration, status.HasLostCommit = c.supervisor.GetCurrentGeneration(), c.supervisor.HasLostCommit()
 	status.LacksDisks = c.supervisor.LacksDisks()
+	status.IsMembershipLearned = c.disk.Durable.Last.Compare(c.network.Known.Position) < 0
 	if last := c.disk.Durable.Last; last.Index > 0 && !c.disk.Durable.IsProvisional() {
 		origin := c.disk.Durable.FindOrigin()
 		status.LogEnd = kv.LogEnd{

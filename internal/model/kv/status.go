@@ -61,6 +61,8 @@ type MemberStatus struct {
 	IsOutgoing bool `json:"outgoing,omitempty"`
 	// Predecessor names the member that this one is to replace.
 	Predecessor string `json:"predecessor,omitempty"`
+	// IsMembershipLearned means that the member's log ends before the newest membership that it knows, which is from a peer.
+	IsMembershipLearned bool `json:"membership_learned,omitempty"`
 	// SupportedFeatureLevel is the highest level of the member's release.
 	SupportedFeatureLevel uint32 `json:"supported_feature_level,omitempty"`
 	// LogEnd is zero for a member that is unreachable or has no log.
