@@ -44,7 +44,7 @@ the expiry after a commit of TTL keys could end one large lease for each 4,096 o
 
 All figures are from 5 cores of a shared machine with a load average of 30 to 50, so only large differences mean anything.
 
-`TestAmplification` has 30 shapes. Reduced to the calls that 0.9.0 has, its first 27 failed there in 8 of the runs at level 7, with up to 631 MiB of heap and 451 MiB of nodes against bounds of 240 and 160.
+`TestAmplification` has 34 shapes. Reduced to the calls that 0.9.0 has, its first 27 failed there in 8 of the runs at level 7, with up to 631 MiB of heap and 451 MiB of nodes against bounds of 240 and 160.
 
 A member with 6 GiB that 0.9.0 left crashing on one commit of 92,340 appends serves again 3.0 s after its start, with a peak of 4,660 MiB. `backup --data-dir` takes 6.6 s under the same limit.
 
@@ -61,7 +61,39 @@ One run of each flood for 12 s, through 8 brokers, on three members with `RLIMIT
 | A copy of 15 kB, two runs | 1.7, 0.1 | 1.0, 0.5 |
 | A copy of 120 keys of 1 KiB, before and after the charge for long keys | 0.8, 1.1 | 21.8, 10.1 |
 
-The last restart is the slowest that is known. Its deduplication records take 128 MiB, and a member that opens under an rlimit of 1 GiB gives its heap about as much, so the likely cause is the garbage collector.
+The last restart was slow because of [the garbage collector](bugs/opening-heap-limit-slows-restart.md).
+
+### Restart after 25 s of load
+
+Three members with `RLIMIT_DATA` of 4 GiB, two brokers and the load shared 4 cores of a machine whose load average was 44 to 160. All members were killed, and the time is until a put succeeded.
+The builds alternated: 0.9.0, and "memory: keep the heap small while a store is opened under an rlimit". No member exited, and no call or lease of another user failed.
+
+| Each commit | Callers | 0.9.0, s | Now, s | Thousand commits, 0.9.0 | Now |
+|---|---|---|---|---|---|
+| A move of 100 keys with values of 100 B | 200 | 22.3, 20.5, 21.1 | 1.6, 3.0, 1.7 | 73, 60, 68 | 67, 58, 66 |
+| 13 appends to values of 2,040 B | 2,000 | 3.4, 4.4, 3.7 | 1.4, 1.6, 1.4 | 61, 79, 59 | 60, 62, 58 |
+| A copy of 120 keys of 1 KiB | 200 | 98.4, 89.4, 89.7 | 2.7, 4.2, 4.8 | 50, 40, 41 | 35, 40, 38 |
+| 100 puts of 100 B | 200 | 0.7, 0.9, 0.8 | 0.9, 0.9, 0.6 | 118, 121, 121 | 119, 123, 132 |
+
+The third run of copies on 0.9.0 is from an earlier series, beside an earlier build of this release.
+
+### Time for each estimated unit
+
+`BenchmarkAmplification` divides the time to execute and build each shape by its estimate. These are single runs on one core of that machine, of its shapes and of about 45 temporary variants.
+
+| Shape | Before the last corrections | After |
+|---|---|---|
+| Appends to inline values of 2 KiB | 2.2 to 2.5 | 0.7 to 1.1 |
+| 99,000 deletions of short prefixes, and of deep ones | 2.1, 1.2 | 0.8, 0.6 |
+| 30,000 deletions of prefixes of 1 KiB | 2.4 | 1.4 |
+| Range deletions | 3.7 | 1.7 |
+| Copies, moves, TTLs, revocations, conditions on keys, and appends to chunks | 0.1 to 0.9 | 0.1 to 0.9 |
+| Scattered small writes among 40,000 to 500,000 keys, in small builds | 1.1 to 3.3 | 0.8 to 2.2 |
+| The same among 40,000 keys of 1 KiB | 4.8 to 9.1 | 4.2 to 8.1 |
+
+[Prefix conditions](bugs/prefix-conditions-of-many-users-end-leases.md) were corrected afterwards.
+The last row is open. Its time goes into copying and hashing inner nodes. That depends on the neighboring keys and on batching, so no decision of the state machine can count it.
+A flood of 1,300 such adds in each commit delayed another user by 0.5 s, and the restart under 1 GiB took 6.7 s.
 
 ## What it costs
 
