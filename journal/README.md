@@ -188,6 +188,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Promise check of 0.9.0: wide reads, admission and the apply backlog](promise-check-0.9.0-wide-reads.md)
 - [Promise check of 0.9.0: clients, launchers and rates](promise-check-0.9.0-clients-and-rates.md)
 - [Promise check of 0.9.0: the final code](promise-check-0.9.0-final.md)
+- [Promise check of 0.10.0: clients' histories and members' memory](promise-check-0.10.0.md)
 - [Promise check of 0.10.0: the upgrade and the operator's tools](promise-check-0.10.0-upgrade.md)
 
 ## Measurements
