@@ -77,7 +77,7 @@ A model that had not written the changes read them, and every other change of an
 - **`unpacked-arguments-lose-round`** now uses real signals in place of a forced one. It shows the bug by chance, so one passing run would not prove a fix.
 - **The other changes are as strict, or stricter.** The model of `force-recover` now calls only `checkSilentMembers`, so the count of answers can no longer hide a gap.
 - **Failures by chance.** `TestRateCoversEveryWritePath` passed 15 of 15 runs, and 15 of 15 on one core, mostly beside six busy loops. Its bound is a least duration, so only a change of a parent or of the leader could break it.
-  `version-gap` passed 35 fault runs, three at a time on two cores. A failed call's stale arrival could cause more than its 4 versions, but only the sum of all excuses counts.
+  `version-gap` passed 45 fault runs, three at a time on two cores. A failed call's stale arrival could cause more than its 4 versions, but only the sum of all excuses counts.
 
 ## Failures outside CI in release 0.9.0
 
