@@ -136,14 +136,15 @@ The leads of release 0.9.0, and most of these, have verdicts by area: [recovery]
 - Garbled last frames on a majority still look like a power loss, unless [one bit or the padding](recovery-evidence.md) is wrong.
 - Members of 0.9.0 ignore a halt, so during an upgrade `force-recover` may refuse because they have a leader.
 - Commits between a divergence and the next comparison of digests are acknowledged.
+- With two rolled-back disks, members once stopped with "another process has recovered under this member's name" in place of the halt. Twice the member with the lost commits stopped alone, and the store went on (seen; the one log that was kept said "state differs").
 
 **Availability**
 
-- A member whose own checkpoint has more leases than fit in memory probably dies without the documented message.
-- Appends to inline values of 2 KiB look undercharged: on shared cores, restarts took up to 15 s, and a lease of 5 s ended (seen). A flood of copies of 1 KiB keys took 10 s to replay under 1 GiB (seen).
-- A lease of 5 s ended once beside commits of 99,000 prefix deletions, and once in a mixed load with kills under 1 GiB (seen).
-- One commit with 32 MiB of [conditions on absent keys](bugs/absent-key-conditions-undercounted.md) can hold the members for about 2 s. Under 1 GiB and load, a restarted member was still unreachable after 5 to 10 s (seen twice).
-- Log time continues while a member's commits [wait for memory](../docs/memory.md#near-the-limit), so a lease can expire then.
+- A running member that loads a received checkpoint with too many leases dies without the documented message.
+- Scattered writes among keys of 1 KiB take [4 to 8 times their estimate](command-cost.md#time-for-each-estimated-unit). A flood gave a restart of 6.7 s (seen). At level 7, a member of 1 GiB replays copies of such keys slowly.
+- Under 1 GiB and load, a lease of 5 s ended once beside kills, and a restarted member was twice still unreachable after 5 to 10 s (seen before its [replay became faster](bugs/opening-heap-limit-slows-restart.md)).
+- While a member loads a checkpoint, `force-recover` may report a conflict that does not exist. A replacement that is interrupted and then refused for memory leaves its successor as a voter in the file, so `force-recover` needs that machine too (seen once).
+- A late withdrawal of a spare's replacement removes the only spare (seen once). `ListJobs` omits a job whose grant is read-only. An interrupt does not end a grace period if a third launcher's failure came first.
 - Below feature level 8, a leader remembers the old voter of a withdrawn replacement. If that voter fails later beside a spare, it is removed, and does not become a spare.
 - A leaf whose relays stay cut off, and whose links to the members were lost, can need 18 s to find the majority among 12,100 leaves.
 - The installation of a checkpoint deletes the previous one before its last acknowledgment, which for tens of GiB can outlast the leader's timeout.
