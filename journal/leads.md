@@ -150,6 +150,7 @@ The leads of release 0.9.0, and most of these, have verdicts by area: [recovery]
 - The installation of a checkpoint deletes the previous one before its last acknowledgment, which for tens of GiB can outlast the leader's timeout.
 - A shared feed stays charged to the user who opened it. Reads at a parent and the number of adopted pins are not divided by user. At the limit of open rounds, the owner with the most can [lose its own withdrawal](bugs/one-user-evicts-withdrawal-of-another.md).
 - A rate can make a launcher's keys miss the 2 s before Slurm's SIGSTOP.
+- Prefix conditions beside buffered prefix deletions are undercharged: 6 s of that load gave a read of 2.6 s and a restart of 13 s (seen once).
 - Refused costly commits have no queue, and all users with full access share one backlog.
 - A voter whose link is slower than the log falls behind again after its checkpoint. A shortage of memory still aborts a backup.
 - `recovery-deletes-last-copy-of-commit` once took 17 s under load, as if refused, and not again in 166 runs. `force-recover` at once after two lost disks was refused, because the old leader had not stepped down (seen once).

@@ -8,6 +8,5 @@
 - **Cost and limits:** the lease's other keys end with it, also if the lock's key is a waiter's, unless the key is deleted or the grant returns in time.
 - **Second fix:** the store first recognized a lock's key by its value, which clients of release 0.9.0 leave empty. But a lock's queue takes any sequential key, so the rule now tests the name, and covers elections that are built on sequential puts too.
   A lease therefore also ends if the key without a grant is a sequential one that serves no lock.
-- **Open below level 8:** a member of 0.9.0 may apply any entry, so the renewal must succeed there, and its reply has only the TTL. No read tells whether a key is still attached to its lease.
-  A client could prove its grant with a commit beside each renewal. That would be code only for an unfinished upgrade, and would not reach the programs of 0.9.0.
-- **Test:** `TestLeaseIsNotRenewedWithoutItsLock`, the scenario of this name, and `read-only-grant-overlaps-holders-below-level-8`, which is expected to fail.
+- **Open:** [below level 8](read-only-grant-overlaps-holders-below-level-8.md).
+- **Test:** `TestLeaseIsNotRenewedWithoutItsLock`, and the scenario of this name.

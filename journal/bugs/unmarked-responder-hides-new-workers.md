@@ -6,5 +6,5 @@
 - **First fix:** such an orphan counts as a worker. That left 1 of 5 jobs: one that is forked between that listing and the signal still got only SIGKILL.
 - **Fix:** a process with a real `RLIMIT_RTTIME` has its mark in `RLIMIT_RSS`, so the ordinary rules apply to it. No rule was added.
 - **Third fix:** a process with real values of both limits has its mark in the low bits of `RLIMIT_RSS`, which lowers that by up to 16 MiB.
-- **Still open:** a process of another user or group, whose limits the launcher may not change, and one with a real `RLIMIT_RTTIME` and an `RLIMIT_RSS` below 16 MiB. Its late orphan and another's step have the same parent, limits and start time, to the kernel's 10 ms. Signaling both kills checkpoints, and stopping the tree [bred worse bugs](../sigterm-without-stopping.md).
-- **Test:** the scenario of this name, `real-limits-hide-late-worker`, and `unchangeable-limits-hide-late-worker`, which is expected to fail.
+- **Open:** [a process that can hold no mark](unchangeable-limits-hide-late-worker.md).
+- **Test:** the scenario of this name, and `real-limits-hide-late-worker`.
