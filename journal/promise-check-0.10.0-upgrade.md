@@ -154,6 +154,19 @@ The steps were `swap` 117, `replace` 115, `damage` 89, `add` 79, `absent_broker`
 | `dev` directories of 0.9.0 | 12 starts | Passed |
 | The units' `--check` of 0.10.0 beside running nodes of 0.9.0; the nodes' system calls against `@system-service` | 1 run | No file changed, and no call is outside the filter. The units did not run under systemd |
 
+## After the fixes of `force-recover`
+
+These ran on 4170d4a4.
+
+| Check | Count | Result |
+|---|---|---|
+| `force-recover` while a majority is silent, after random interrupted changes of members | 141 histories, 705 calls | All refused |
+| The same with reused names and killed removals | 196 histories, 980 calls | All refused |
+| Operator's steps on mixed releases, with 13 forced recoveries | 57 steps, 1,594 puts | Passed |
+| Job, policy and backup commands beside a stray sole voter, with the others killed or paused | 80 calls | All exited with 75 |
+| `cert deny` beside that voter | 12 runs | [Reports the denial as stored](bugs/cert-deny-reaches-stray-sole-voter.md) |
+| Job commands and backups on valid stores of both releases, most with one voter | 64 calls | Passed |
+
 ## Leads
 
 - A running 0.9.0 machine in the cluster file of a level 8 store can make `member add` exit with 2 and "use the command of release 0.9.0 or later" (seen).
@@ -161,3 +174,4 @@ The steps were `swap` 117, `replace` 115, `damage` 89, `add` 79, `absent_broker`
 - A learner with `--memory-limit 1GiB` loaded 1.3 GB, and still ran 17 s after its start (seen once).
 - Below level 8, a leader keeps `retiringID` if its proposal is lost, and may later remove that voter instead of making it a spare (read).
 - `force-recover` assumes that the voters have not become fewer since the most recent log that answers. `member remove` without `--deny` leaves such a file (read).
+- An interrupted `member replace OLD LEARNER` of release 0.9.0 leaves the file equal to an old log, so `force-recover` may still ignore that learner after an upgrade (read).
