@@ -53,3 +53,6 @@ A replacement that the leader refuses [leaves no record and no listed voter](bug
 Two larger starts (three voters, with one learner and two changes, or two learners and one) passed once, with 2.7 million cases, and are omitted for their 27 s.
 It still assumes a current cluster file and credentials directory,
 and that no disk is rolled back across [the end of a replacement whose two members both vote later](bugs/force-recover-trusts-refused-pair.md).
+
+Five more bugs came from the records of removals and of pairs. One record of the current number of voters, lowered before each removal and set after each completed command,
+would probably replace the records by name. It was not built.

@@ -17,7 +17,7 @@ import (
 // A change record is an empty file beside the administrator's credentials. It holds what the cluster file cannot, since release 0.9.0 refuses new keys.
 const (
 	// removalSuffix follows a member's name from the start of its removal, or of a voter's while it has no vote,
-	// until a command has made it a voter again. An old log's vote for that name may be gone.
+	// until "member add" or "member replace" ends with it as a voter. An old log's vote for that name may be gone.
 	removalSuffix = ".removed"
 	// replacementInfix joins NEW and OLD until "member replace" has ended.
 	replacementInfix = ".replaces_"
@@ -94,12 +94,17 @@ func (r changeRecords) recordAddition(name string) {
 	}
 }
 
-// recordVoter deletes the record of name's removal, unless name may have its vote from a replaced member that the cluster file still lists.
-// It first records each other member from which name may have its vote.
-func (r changeRecords) recordVoter(name string, roles admin.ChangeProgress) {
-	if r.hasRecord(name+removalSuffix) && !slices.ContainsFunc(r.cluster.Members, func(member config.Member) bool { return r.findPredecessor(member.Name) != "" }) {
-		r.recordLostVotes(name, roles)
-		r.deleteRecord(name + removalSuffix)
+// recordVoters deletes the records of the voters in roles, unless one may have its vote from a replaced member that the cluster file still lists.
+// It first records each other member from which they may have their votes.
+func (r changeRecords) recordVoters(roles admin.ChangeProgress) {
+	if slices.ContainsFunc(r.cluster.Members, func(member config.Member) bool { return r.findPredecessor(member.Name) != "" }) {
+		return
+	}
+	for _, name := range roles.Voters {
+		if name != roles.Outgoing && r.hasRecord(name+removalSuffix) {
+			r.recordLostVotes(name, roles)
+			r.deleteRecord(name + removalSuffix)
+		}
 	}
 }
 

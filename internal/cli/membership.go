@@ -73,9 +73,7 @@ to repeat. The other nodes learn of the member from the store.`,
 		} else if err != nil {
 			return err
 		}
-		if slices.Contains(result.Voters, added.Name) {
-			records.recordVoter(added.Name, result.ChangeProgress)
-		}
+		records.recordVoters(result.ChangeProgress)
 		var note string
 		if added.IsSpare && slices.Contains(result.Voters, added.Name) {
 			if !canBePromoted && !result.HasChanged {
@@ -128,9 +126,7 @@ OLD: repeat the command to deny OLD, or remove NEW to withdraw the replacement b
 			return err
 		}
 		records.deleteRecord(successor.Name + replacementInfix + oldName)
-		if slices.Contains(result.Voters, successor.Name) {
-			records.recordVoter(successor.Name, result.ChangeProgress)
-		}
+		records.recordVoters(result.ChangeProgress)
 		// A replacement that began below feature level 8 is not recorded, so a removal of the old member ends it.
 		if !successor.IsLearner && !slices.Contains(result.Voters, successor.Name) && !slices.Contains(result.Spares, successor.Name) {
 			recordRoles(command, result, "", oldName)
@@ -216,6 +212,7 @@ func removeMember(ctx context.Context, command *cobra.Command, admin *adminclien
 	recordedNames := records.recordLostVotes(name, roles)
 	result, err := remove(ctx, name, newWaitReporter(command))
 	if err == nil {
+		records.recordLostVotes(name, roles) // A concurrent command may have deleted the records.
 		records.deleteReplacements(name)
 	} else if !errors.Is(err, kv.ErrOutcomeUnknown) {
 		for _, recordedName := range recordedNames {

@@ -7,5 +7,5 @@
 - **Fix.** Before it removes a voter or a spare, `member remove` also creates `NAME.removed` for each listed voter or spare that has no vote by the leader's roles. So every name that an old log counts is a voter after that removal.
   A command does the same before it deletes a record. One enumeration with four voters and three changes, which is too slow for every run, showed that need.
   Subtracting each removed name that the log lacks as a voter would miss a removal with `--deny`, which deletes the name from the file.
-- **Cost.** A spare keeps that record if the leader promotes it later, until `member add NAME`. With two such voters, a forced recovery needs one more running member.
+- **Cost.** A spare keeps that record if the leader promotes it later, until the [next addition or replacement](promoted-spares-refuse-force-recover.md). With two such voters, a forced recovery needs one more running member.
 - **Test:** `TestForceRecoverRefusesBesideSilentMajority`, which had assumed that the file has every promotion before a voter is removed, and the scenario of this name.
