@@ -1,6 +1,7 @@
 """A repeated allgather with a new value returns that value or fails, also if the first call's commit applies late.
 
-The value has 20 kB. The first call's broker is paused, and its last bytes arrive late. With --control, they arrive early.
+The value has 20 kB. The first call's broker is paused, and its last bytes arrive late.
+With --control, they arrive before the repetition.
 """
 
 import contextlib
