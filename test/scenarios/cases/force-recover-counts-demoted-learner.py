@@ -40,6 +40,10 @@ class TwoSites(Machines):
         return super().start_process([*prefix, *argv], **options)
 
 
+def is_spare(name: str) -> bool:
+    return cluster.get_member_statuses().get(name, {}).get("spare", False)
+
+
 run_ip("netns add remote")
 run_ip("link add uplink type veth peer name uplink netns remote")
 for option, host in (("", 1), ("-n remote", 2)):
@@ -61,15 +65,18 @@ with TwoSites("kv1", "kv2", "kv3", "kv4", "kv5") as cluster:
     require_success(cluster.run_admin("member", "transfer-leader", "kv2"))
     cluster.require_success(1, "put", "job/first", "1")
     cluster.power_off(kv1, kv3)
-    assert wait_until(lambda: cluster.get_member_statuses().get("kv1", {}).get("spare"), 30), "kv1 is no spare"
-    cluster.start_nodes(kv1)
-    require_success(cluster.run_admin("member", "add", "kv1", "--spare" if "--control" in sys.argv else "--learner"))
-    require_success(cluster.run_admin("member", "remove", "kv3"))
+    spares = wait_until(lambda: [member for member in (kv1, kv3) if is_spare(member["name"])], 30)
+    assert spares, "neither failed voter is a spare"
+    demoted, stale = (kv1, kv3) if spares[0] is kv1 else (kv3, kv1)  # The leader may select either.
+    cluster.start_nodes(demoted)
+    role_flag = "--spare" if "--control" in sys.argv else "--learner"
+    require_success(cluster.run_admin("member", "add", demoted["name"], role_flag))
+    require_success(cluster.run_admin("member", "remove", stale["name"]))
     require_success(cluster.run_admin("member", "remove", "kv6"))
     cluster.require_success(1, "put", "job/before", "1")
 
     run_ip("link set uplink down")
-    cluster.replace_disks(kv1, kv5, kv6)
+    cluster.replace_disks(demoted, kv5, kv6)
     cluster.start_nodes(kv1, kv3, kv5, kv6)
     assert wait_until(lambda: cluster.run_client(1, "put", "job/during", "1")[0] == 0, 30), "kv2 and kv4 do not serve"
     status, output = cluster.force_recovery()
