@@ -17,6 +17,7 @@ struct barrier {
   // These are a joined_round, and the ticket of a call that resumes none.
   uint64_t position, ticket, value_ticket, new_ticket;
   bool is_since;
+  bool shares_value_key; // with a failed call, whose put may apply late
   uint64_t outcome, version, round_size;
   // A wire.Fence followed since_version. If has_fence_reply is set, its writes were applied and it arrived at fence_position.
   uint64_t since_version, fence_position;
@@ -33,6 +34,7 @@ static void try_acquire_round(struct barrier *barrier) {
   barrier->ticket = joined.ticket;
   barrier->is_since = joined.is_since;
   barrier->value_ticket = joined.value_ticket;
+  barrier->shares_value_key = joined.value_ticket != 0;
   if (joined.value_ticket != 0) barrier->new_ticket = joined.value_ticket;
 }
 
@@ -422,7 +424,8 @@ static rootcast_status check_own_value(const struct barrier *barrier, const stru
   if (items->count == 0) return ROOTCAST_OK;
   const rootcast_entry *own = &items->elements[barrier->rank].entry;
   uint64_t ticket = strtoull(own->key.data + barrier->name.size + 1, NULL, 16) & MAX_TICKET;
-  if (ticket == barrier->ticket || ticket == barrier->new_ticket || compare_bytes(own->value, value) == 0) return ROOTCAST_OK;
+  bool is_own_key = !barrier->shares_value_key && (ticket == barrier->ticket || ticket == barrier->new_ticket);
+  if (is_own_key || compare_bytes(own->value, value) == 0) return ROOTCAST_OK;
   return report_other_value(barrier);
 }
 
