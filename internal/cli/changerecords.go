@@ -73,7 +73,7 @@ func (r changeRecords) recordLostVotes(name string, roles admin.ChangeProgress) 
 	canVote := slices.Contains(roles.Voters, name) || slices.Contains(roles.Spares, name)
 	for _, member := range r.cluster.Members {
 		hasVote := slices.Contains(roles.Voters, member.Name) && member.Name != roles.Outgoing
-		if (member.Name == name || canVote && !hasVote && (!member.IsLearner || member.IsSpare)) && r.recordRemoval(member.Name) {
+		if (member.Name == name || canVote && !hasVote) && r.recordRemoval(member.Name) {
 			newNames = append(newNames, member.Name)
 		}
 	}

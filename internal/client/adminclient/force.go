@@ -279,7 +279,7 @@ func findNewestLog(selection rejoin.Selection, reports []memberReport) *memberRe
 
 // computeMinVoterCount returns a lower bound on the voters of every membership since the log of r. An outgoing voter has passed
 // its vote on, and the log may precede the removal of a name that the cluster file lists still or again.
-// A plain learner of the file has lost its vote, and gets no record of that.
+// A plain learner of the file has lost its vote too.
 func (r *memberReport) computeMinVoterCount(reports []memberReport) (count int) {
 	for _, report := range reports {
 		if row := r.findRow(report.Name); row.IsVoter && !row.IsOutgoing && !report.wasRemoved && (!report.IsLearner || report.IsSpare) {
