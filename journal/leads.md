@@ -151,6 +151,9 @@ The leads of release 0.9.0, and most of these, have verdicts by area: [recovery]
 - A shared feed stays charged to the user who opened it. Reads at a parent and the number of adopted pins are not divided by user. At the limit of open rounds, the owner with the most can [lose its own withdrawal](bugs/one-user-evicts-withdrawal-of-another.md).
 - A rate can make a launcher's keys miss the 2 s before Slurm's SIGSTOP.
 - Prefix conditions beside buffered prefix deletions are undercharged: 6 s of that load gave a read of 2.6 s and a restart of 13 s (seen once).
+- Replaying abandoned barriers of 4 million ranks took 13.5 s after 24 s of load from five users on shared cores (seen). Exact reads from C and Python may still be filed under another user's pin.
+- An interrupted `member replace OLD LEARNER` of release 0.9.0 leaves no record, so `force-recover` may ignore that learner. A running machine of 0.9.0 in the file of a store at level 8 makes `member add` fail with misleading advice (seen).
+- A second mount below an unmounted volume is taken for a new volume, and `demo` leaves its directory after SIGHUP or a closed pipe (both seen).
 - Refused costly commits have no queue, and all users with full access share one backlog.
 - A voter whose link is slower than the log falls behind again after its checkpoint. A shortage of memory still aborts a backup.
 - `recovery-deletes-last-copy-of-commit` once took 17 s under load, as if refused, and not again in 166 runs. `force-recover` at once after two lost disks was refused, because the old leader had not stepped down (seen once).
