@@ -135,6 +135,7 @@ The leads of release 0.9.0, and most of these, have verdicts by area: [recovery]
 
 - Garbled last frames on a majority still look like a power loss, unless [one bit or the padding](recovery-evidence.md) is wrong.
 - Members of 0.9.0 ignore a halt, so during an upgrade `force-recover` may refuse because they have a leader.
+- The records of removals can miss a name that is listed while a `member add` waits, or a spare that is promoted during its removal. The enumeration of `force-recover` has no step between spare and learner.
 - Commits between a divergence and the next comparison of digests are acknowledged.
 - With two rolled-back disks, members once stopped with "another process has recovered under this member's name" in place of the halt. Twice the member with the lost commits stopped alone, and the store went on (seen; the one log that was kept said "state differs").
 
