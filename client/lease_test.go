@@ -54,6 +54,24 @@ func TestAppliedGrantIsNotReportedAsRefused(t *testing.T) {
 	expectError(t, err, ErrOutcomeUnknown, "lease 9 was granted")
 }
 
+// This is an expected failure: see journal/bugs/late-grant-is-not-repeated.md.
+func TestGrantThatExpiresBeforeItsReplyIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	session := dialSession(t, startBroker(t, func(request wire.Message) wire.Message {
+		if request.Type() == wire.TypeRenew {
+			return &wire.RenewReply{TTLs: []time.Duration{0}}
+		}
+		time.Sleep(MinLeaseTTL / 2)
+		return &wire.CommitReply{Version: 9}
+	}))
+	ctx := newContext(t, testTimeout)
+	_, err := session.GrantLease(ctx, MinLeaseTTL)
+	if ctx.Err() != nil {
+		t.Fatal("the grant was repeated until its deadline: remove the known issue")
+	}
+	expectError(t, err, ErrOutcomeUnknown, "lease 9 was granted", "lease expired")
+}
+
 func TestInheritedLeaseNamesItsStore(t *testing.T) {
 	t.Setenv("ROOTCAST_LEASE", newToken(5).String())
 	var version atomic.Uint64
