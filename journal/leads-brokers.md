@@ -55,6 +55,6 @@ Nothing here ran on many machines. [restored-test-checks.md](restored-test-check
 | Suspicion | Verdict |
 |---|---|
 | Single runs on starved machines failed calls or stalled | Read: [reproduced on two cores, and in part explained](overload-0.10.0.md#the-known-problems-of-release-090). None recorded a wrong answer |
-| Cases were changed to fit new designs, and 12 old scripts fail | Read: [leads.md](leads.md#the-regression-scripts-of-040-on-090) gives each script's reason. `preempted-wrapper-loses-pmi` failed on its own interleaved output. The 18 changed cases were not examined |
+| Cases were changed to fit new designs, and 12 old scripts fail | Read: [leads.md](leads.md#the-regression-scripts-of-040) gives each script's reason. `preempted-wrapper-loses-pmi` failed on its own interleaved output. The 18 changed cases were not examined |
 | The final code was not checked with hung disks, lost unsynced writes, C, Python, added delay or dedicated relays | Read: the fault runner now hangs disks, the clients' tests run its checker, and scenarios add delay through proxies. Dedicated relays at full size, and MPI on several machines, were not examined |
 | Late fixes were tested only by their authors | Read: models that had not written them [checked the buffers](promise-check-0.9.0-buffers.md), with a load that catches the reused one. The fixes that such checks made themselves were not examined |

@@ -274,9 +274,9 @@ The leads of release 0.9.0, and most of these, have verdicts by area: [recovery]
 | An unpolled `Pipeline`; outcomes that are keyed by thread; `readGatheredValues`; a pin of 14 s | See [leads-clients.md](leads-clients.md) |
 | A cap on the timeout of a renewal's attempt | Rejected: it would stop renewals on a link that is slower than the cap |
 
-## The regression scripts of 0.4.0, on 0.9.0
+## The regression scripts of 0.4.0
 
-124 of 136 pass at "server: let a broker with short timeouts reserve its share of a rate". None of the others is a regression:
+124 of 136 pass on the final code of 0.10.0. Eleven of the others failed on 0.9.0 too, where their causes were traced:
 
 | Scripts | Why they fail |
 |---|---|
@@ -286,7 +286,6 @@ The leads of release 0.9.0, and most of these, have verdicts by area: [recovery]
 | `open-mpi-4-second-program-fails` | The program [is refused](later-mpi-programs.md). Fails on 0.8.0 too |
 | `interrupted-force-recover-outranks-live-store`, `rollback-beside-empty-disk-loses-commit` | The fix safely refuses a step of their set-up. They fail on 0.8.0 too |
 | `redis-replies-differ-from-redis`, `redis-watch-misses-recreation` | Documented differences from Redis. They fail on 0.8.0 too |
-| `slow-reader-blocks-wide-reads` | The script sends 960 kB of requests before it reads, and now blocks in 10 of 10 runs. Since "broker: pace wide reads at the parent, and merge partial replies", the first reply of 10 MB precedes its last request, so the [limit on unread replies](../docs/configuration.md#resources) pauses it. With the sends in a thread, the other user's reads took at most 0.02 s in 3 runs |
 
-`slurm-inherited-restart-count` counts as passed: Slurm ran no job in a network namespace with only loopback, and the script passed outside one.
-`preempted-wrapper-loses-pmi` passed, but failed 11 of 60 earlier runs, in which two ranks' unbuffered lines interleaved.
+The twelfth, `preempted-wrapper-loses-pmi`, fails by chance in its set-up: in 3 of 5 further runs, and 11 of 60 on 0.9.0. A copy that recorded the two ranks' unbuffered lines saw them interleave in 3 of 12 runs, and passed all 12.
+`slow-reader-blocks-wide-reads`, which failed on 0.9.0, passes.

@@ -175,3 +175,23 @@ These ran on 4170d4a4.
 - Below level 8, a leader keeps `retiringID` if its proposal is lost, and may later remove that voter instead of making it a spare (read).
 - `force-recover` assumes that the voters have not become fewer since the most recent log that answers. `member remove` without `--deny` leaves such a file (read).
 - An interrupted `member replace OLD LEARNER` of release 0.9.0 leaves the file equal to an old log, so `force-recover` may still ignore that learner after an upgrade (read).
+
+## The final code
+
+The model that merged the fixes repeated the plan once, unchanged, after the last change of the product. All 18 runs passed: 400 checks of commands, 45,319 Redis commands, two runs of operators' steps,
+six stores that 0.9.0 had reshaped, four histories of `force-recover`, and these rolling upgrades under load, without a violation.
+
+| Seed | Client library | Commits applied | Observations |
+|---|---|---|---|
+| 101 | new | 29,486 of 35,597 | 60,134 |
+| 102 | old | 33,851 of 40,746 | 67,682 |
+| 103 | mixed | 22,300 of 26,879 | 43,449 |
+| 104 | new | 18,399 of 22,095 | 33,332 |
+| 105 | old | 32,001 of 38,613 | 62,743 |
+| 106 | new | 22,589 of 27,274 | 44,021 |
+| 107 | mixed | 19,287 of 23,207 | 42,242 |
+| 108 | new | 16,059 of 19,249 | 31,854 |
+| 109 | new | 23,139 of 28,056 | 46,452 |
+| 110 | old | 21,115 of 25,928 | 42,234 |
+| 111 | new | 122,787 of 131,299 | 93,855 |
+| 112 | new | 18,843 of 22,541 | 38,023 |

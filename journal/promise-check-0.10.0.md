@@ -116,6 +116,42 @@ The store is at its quota unless it is *empty*. The scenarios' runs are on the b
 | C | All, overwrites, once without open rounds | 1 GiB, rlimit | 3 of 3 |
 | C | All, overwrites | 2 GiB, rlimit | 1 of 1 |
 
+## The final code
+
+The model that merged the fixes repeated these runs, unchanged, after the last change of the product, "cli: record that a plain learner had no vote during a removal". Each ran once, beside the others on one machine.
+**`long` had one violation:** [a lease's grant failed before its deadline](bugs/late-grant-is-not-repeated.md), which is open. No run lost or repeated a write, or gave a wrong answer.
+
+| Run | Faults | Commits applied | Observations | Other calls | Violations |
+|---|---|---|---|---|---|
+| `all-3` | 65 | 24,102 of 29,084 | 49,477 | 70,240 | 0 |
+| `all-5` | 54 | 43,686 of 52,565 | 83,862 |  | 0 |
+| `clocks` | 65 | 36,800 of 43,885 | 66,906 | 95,059 | 0 |
+| `grants` | 37 | 195,400 of 214,426 | 150,970 |  | 0 |
+| `hot` | 34 | 0 of 0 | 28,787,543 |  | 0 |
+| `hung-disks` | 23 | 21,039 of 25,504 | 43,165 | 52,767 | 0 |
+| `large-values` | 36 | 27,786 of 36,447 | 78,145 |  | 0 |
+| `long` | 512 | 116,687 of 140,089 | 265,671 | 936,431 | 1, see above |
+| `lost-disks-5` | 65 | 47,121 of 56,308 | 89,543 |  | 0 |
+| `lost-disks` | 56 | 56,673 of 69,578 | 120,993 | 138,682 | 0 |
+| `one-shard` | 21 | 83,364 of 121,963 | 244,655 |  | 0 |
+| `packet-loss` | 28 | 35,386 of 42,435 | 71,729 | 93,995 | 0 |
+| `power-loss` | 35 | 26,483 of 32,436 | 59,989 |  | 0 |
+| `quiet-3` | 64 | 1,975 of 2,563 | 5,003 |  | 0 |
+| `quiet-5` | 65 | 409 of 537 | 1,106 |  | 0 |
+| `rate` | 40 | 30,922 of 37,989 | 64,547 |  | 0 |
+| `results` | 32 | 23,130 of 28,364 | 38,517 |  | 0 |
+| `rounds` | 68 | 198,310 of 203,105 | 69,040 |  | 0 |
+| `scan-1` | 27 | 40,644 of 46,374 | 16,574 |  | 0 |
+| `scan-2` | 21 | 23,257 of 27,522 | 11,138 |  | 0 |
+| `small-members-large-values` | 27 | 165,611 of 176,254 | 119,419 |  | 0 |
+| `small-members` | 40 | 14,844 of 18,082 | 22,783 |  | 0 |
+| `upgrade` | 40 | 53,362 of 66,704 | 67,996 | 73,082 | 0 |
+
+- All 12 planted violations were caught. A run of elections and one forced recovery had no violation.
+- In 23 episodes of random costly commits under an rlimit of 1 GiB, no member exited and no lease ended. The other user's longest call took 0.91 s, and the longest restart 2.4 s.
+- The scenario of the open crash still fails. The 19 fixed scenarios that run only by name pass, and so do `rootcast demo` and `jobs` at `local`.
+- Of the 103 scripts for the bugs of release 0.9.0, 101 pass. One needs a node of 0.8.0, and one assumes that a preemption stops its processes. Their scenarios pass. [leads.md](leads.md#the-regression-scripts-of-040) has the older scripts.
+
 ## Not checked
 
 - A cgroup's limit. The machine had no cgroup for tests, so the limits were `RLIMIT_DATA` and `--memory-limit`. No limit above 4 GiB was filled.

@@ -16,7 +16,7 @@ The checks began at "journal: record the tail's stages at peak, and the attempts
 | The default limit, with three streams and a light user | 2 runs with each build | The streams got equal shares, and the light user's median was 1.5 to 2.6 ms, against 1.8 to 2.3 ms in an idle store |
 | [The earlier load](promise-check-0.9.0-buffers.md) with a heavy user, after the fix | 19 faults, 505,944 writes | Passed |
 | `member replace` of a leader, a dead voter, and a live, dead or demoted spare | 6 replacements, 3,006 commits | None lost or repeated. The longest gap was 0.43 s |
-| `rootcast demo`, and [the regression scripts](leads.md#the-regression-scripts-of-040-on-090) | | Passed, and no regression |
+| `rootcast demo`, and [the regression scripts](leads.md#the-regression-scripts-of-040) | | Passed, and no regression |
 
 Three runs ended in errors of their own scripts, and were repeated. The first comparison of MPI jobs had the wrong release of the old helper.
 
